@@ -606,8 +606,9 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NW2, NW3 and NW5 | [Error rules missed in silence](nw2-advice-escapes-a-pattern.md) | fixed |
 | NW1 and NW4 | [Valid JSON in Kafka was skipped](nw1-span-on-each-line.md) | fixed |
 | | [Span files beside a receiver were never read, and a collector took its port](files-and-ports-beside-a-receiver.md) | fixed |
-| NM2 | [A longer reach resolves alerts while the failures go on](nm2-longer-reach-resolves-alerts.md) | open |
+| NM2 | [A longer reach resolves alerts while the failures go on](nm2-longer-reach-resolves-alerts.md) | fixed |
 | NM4 | [An alert that has fired since a backup never resolves after its restore](nm4-alert-outlives-a-restore.md) | open |
 | NM3 | [After a rollback, an alert resolves under another key](nm3-rollback-changes-the-group-key.md) | open |
-| NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | open |
 | NM5 | [A shorter reach soon after a restart marks whole traces](nm5-shorter-reach-marks-a-backlog.md) | fixed |
+| NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | fixed |
+| P1 to P10 | [The page says something false, or loses the user's place](p1-page-says-something-false.md) | fixed |

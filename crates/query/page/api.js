@@ -74,7 +74,7 @@ export function redirect(address) {
 }
 
 export const change = (changes) =>
-  go(withParameters(location.pathname, { ...parameters(), trace: null, span: null, ...changes }));
+  go(withParameters(location.pathname, { ...parameters(), trace: null, span: null, before: null, ...changes }));
 /** Selects another period. A time in the words of a search would override it, and is dropped. */
 export function changePeriod(seconds, end) {
   const q = parameters().q?.replace(/(^|\s)(since|until):\S+/g, '').trim();

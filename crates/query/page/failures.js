@@ -12,6 +12,7 @@ const EXAMPLES = 50;
 const SPARE_EXAMPLES = 8;
 /** A surge needs so much time before it, as in the crate `diagnosis`. */
 const CALM_SECONDS_MIN = 10;
+const USUAL_UNKNOWN = 'It has failed since the oldest trace, so its usual rate is unknown.';
 const sum = (numbers) => numbers.reduce((all, one) => all + one, 0);
 /** A comparison reads some hundred traces, so it is repeated less often than the rest. */
 const COMPARISON_INTERVAL_MS = 5000;
@@ -58,6 +59,11 @@ export const timeOf = (overview) => overview.period;
 /** The time that the panels of a group describe: that of its incident, or else the period. */
 const timeOfGroup = ({ surge }, overview) => (surge ? { start: surge.start_second, end: surge.end_second } : timeOf(overview));
 
+const subjectOf = (group) => `${group?.id} ${group?.surge?.start_second}`;
+
+/** Whether `surge` is another incident than the one `before`. A trace that was picked from that is no example of it. */
+export const isLaterIncident = (surge, before) => Boolean(surge && before) && surge.start_second >= before.end_second;
+
 /** Whether the period is cut short by the start of the store, and `group` has no calm after that to surge from. */
 function hasAlwaysFailed(group, overview) {
   const { start, end } = timeOf(overview);
@@ -80,7 +86,7 @@ function headline(overview, chosen) {
       h('p.verdict', h('i.dot'), verdict, h('span', surged > 0 && ` · ${count(surged)} surged earlier`), slowSurge(overview.slow)),
       h('h1', plural(sum(counts), 'error trace'), h('span', ` in ${plural(overview.group_count, 'group')}`)),
       !top.is_muted && h('p.because', 'The most: ', name(top), top.message && ` · latest: ${gist(top.message, 70)}`),
-      !top.is_muted && hasAlwaysFailed(top, overview) && h('p.because', 'It has failed since the oldest trace, so its usual rate is unknown.'),
+      !top.is_muted && hasAlwaysFailed(top, overview) && h('p.because', USUAL_UNKNOWN),
       h(
         'dl',
         figure('Since', time(start)),
@@ -102,12 +108,13 @@ function headline(overview, chosen) {
     ),
     h('h1', name(top)),
     h('p.because', { title: top.message }, top.message ? `Latest: ${gist(top.message, 110)}` : 'The latest gives no reason.'),
+    top.surge.is_usual_unknown && h('p.because', USUAL_UNKNOWN),
     h(
       'dl',
       figure('Traces', count(top.surge.traces_in_period)),
       top.surge.traces_in_period < traces && figure('Whole incident', count(traces)),
       figure('Rate', rate(traces / (until - since))),
-      figure('Usually', usual ? rate(usual) : 'none'),
+      !top.surge.is_usual_unknown && figure('Usually', usual ? rate(usual) : 'none'),
       share != null && figure('Of all errors', percent(share)),
     ),
   ];
@@ -194,6 +201,8 @@ export function createFailures() {
     group,
     examples = [],
     example,
+    // The group and the incident whose examples have been loaded.
+    examplesOf,
     comparedAt;
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Groups of failures');
@@ -220,7 +229,8 @@ export function createFailures() {
     const find = (id) => overview.groups.find((it) => String(it.id) === String(id));
     const [before, top, asked] = [group, overview.groups[0], parameters()];
     const chosen = (group = find(asked.group) ?? (top.surge ? top : (find(before?.id) ?? top)));
-    const isOther = before?.id !== group.id || before.surge?.start_second !== group.surge?.start_second;
+    const isOther = subjectOf(before) !== subjectOf(group);
+    if (before?.id === group.id && isLaterIncident(group.surge, before.surge)) remember({ trace: null, span: null });
     refill(words, headline(overview, group));
     markRow(list, group.id, reveal);
     plot.show(overview, group);
@@ -232,12 +242,12 @@ export function createFailures() {
     // An example that the user has not picked must be one of what the headline speaks of.
     const time = timeOfGroup(group, overview);
     const sinceMs = 1000 * (group.traces ? Math.max(timeOf(overview).start, time.start) : time.start);
-    const isStale = !asked.trace && (!trace.isShown() || examples.find((it) => it.id === example)?.failed_ms < sinceMs);
+    const isStale = !parameters().trace && (!trace.isShown() || examples.find((it) => it.id === example)?.failed_ms < sinceMs);
     const [detail] = await Promise.all([
       getDetail(`/etg/groups/${group.id}`, time),
-      (isOther || isStale) && loadExamples(sinceMs),
+      (examplesOf !== subjectOf(group) || isStale) && loadExamples(sinceMs),
     ]);
-    if (detail) refill(shares, missing, facets(detail, chosen));
+    if (detail) refill(shares, missing, trace.outside(chosen.surge), facets(detail, chosen));
     showTools();
   }
 
@@ -251,10 +261,10 @@ export function createFailures() {
   }
 
   async function loadExamples(sinceMs) {
-    const end = timeOfGroup(group, overview).end;
+    const [end, subject] = [timeOfGroup(group, overview).end, subjectOf(group)];
     const found = await getExamples('/etg/traces', { group: group.id, limit: EXAMPLES, start: sinceMs / 1000, end });
     if (!found || !element.isConnected) return;
-    examples = found.traces;
+    [examples, examplesOf] = [found.traces, subject];
     const usual = examples.map((it) => it.duration_us).sort((a, b) => a - b)[examples.length >> 1];
     // Prefer a first example that shows the failure passing through several services and fits on
     // the screen.
@@ -326,6 +336,9 @@ function nothing(status, slow) {
       h('code', 'etg up'),
       ' has made it.',
     );
+  const { services } = parameters();
+  if (services && status.traces)
+    return [createServicesBox(), empty(`No error traces of ${services} in this period`, h('a', { href: link('/', { services: null }) }, 'Show all services'))];
   if (slow) return empty('No error traces in this period', h('a', { href: link('/slow') }, `See ${plural(slow.traces, 'slow trace')}`));
   if (!status.traces && !status.sampled_traces && status.otlp_endpoint) return howToConnect(status.otlp_endpoint, status.cluster?.counts);
   if (!status.traces)
@@ -334,8 +347,5 @@ function nothing(status, slow) {
       'They appear here within seconds. ',
       h('a', { href: link('/cluster') }, 'How is the cluster doing?'),
     );
-  const { services } = parameters();
-  if (services)
-    return empty(`No error traces of ${services} in this period`, h('a', { href: link('/', { services: null }) }, 'Show all services'));
   return empty('No error traces in this period', h('a', { href: `${ROOT}/` }, 'Go to the newest'));
 }

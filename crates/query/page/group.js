@@ -13,7 +13,8 @@ const LINES = 3;
  * @typedef {Share & {of: string, usual: Share | null}} FailureRate
  * @typedef {{traces: number, entry_count: number, entries: [[string, string], number][], messages: [string, number][]}} Detail
  * @typedef {{key: string, value: string, these: [number, number], others: [number, number]}} Difference
- * @typedef {{differences: Difference[], is_with_earlier: boolean, is_with_baseline: boolean, others: number}} Comparison
+ * @typedef {{differences: Difference[], is_with_earlier: boolean, is_with_baseline: boolean, others: number,
+ *   are_others_surging: boolean}} Comparison
  */
 
 /** @param {{service: string, operation: string, peer?: string, cause?: string}} group */
@@ -92,8 +93,11 @@ export function differences(comparison, group) {
       h('span', ` ${percent(these[0] / these[1])} of these, ${percent(some / all)} of ${others}`),
     ),
   );
+  const none = comparison.are_others_surging
+    ? `The other error traces through ${group.service} are in incidents of their own, so they make no fair comparison. `
+    : `No other error trace has passed through ${group.service} to compare with. `;
   const nothing = comparison.others
     ? `Nothing that chance would not explain, against ${plural(comparison.others, whom)}.`
-    : [`No other error trace has passed through ${group.service} to compare with. `, h('code', '--keep-percent'), ' keeps healthy ones for that.'];
+    : [none, h('code', '--keep-percent'), ' keeps healthy ones for that.'];
   return [title, chips.length ? chips : h('span.quiet', nothing)];
 }

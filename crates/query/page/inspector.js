@@ -1,6 +1,6 @@
 // The inspector, which shows a span's details or the trace's evidence beside the waterfall.
 
-import { link } from './api.js';
+import { link, period } from './api.js';
 import { h } from './dom.js';
 import { count, duration, plural, quoted, tagWord } from './format.js';
 
@@ -9,9 +9,16 @@ const SEARCHED_CHARS_MAX = 200;
 /** The fields of OTLP that are listed like tags. The heading has the kind and the status. */
 const FIELDS_SHOWN = /^otel\.(scope\.|status_description)/;
 
+/** The address of a search for `words` that covers the time of `trace`. */
+function searchFrom(trace, words) {
+  const { seconds, end } = period();
+  const age = (end ?? Date.now() / 1000) - trace.failed_ms / 1000;
+  return link('/traces', { q: words, any: age > seconds || (end && age < 0) ? 1 : null });
+}
+
 /** Each value links to a search for it. A value that is a URL is never linked, as it is untrusted. */
-function tagTable(tags) {
-  const search = (key, value) => link('/traces', { q: tagWord(key, value) });
+function tagTable(tags, trace) {
+  const search = (key, value) => searchFrom(trace, tagWord(key, value));
   const isShort = (key, value) => key.length + value.length <= SEARCHED_CHARS_MAX;
   return h(
     'dl.tags',
@@ -43,7 +50,7 @@ export function describeSpan(span, trace, differences) {
   const isOrigin = span === trace.spans[trace.origin];
   const service = h(
     'a',
-    { href: link('/traces', { q: `service:${quoted(span.service)}` }) },
+    { href: searchFrom(trace, `service:${quoted(span.service)}`) },
     h('b', span.service),
   );
   const facts = [
@@ -81,14 +88,14 @@ export function describeSpan(span, trace, differences) {
       h('p.callout.warn', 'Its start or end is years from the other spans. That time is left out here, and is in the download.'),
     span.is_late && h('p.callout.warn', 'This span came after its trace was output.'),
     differences,
-    tagTable([...span.tags, ...span.context, ...span.fields.filter(([key, value]) => FIELDS_SHOWN.test(key) && !(span.is_error && value === span.message))]),
+    tagTable([...span.tags, ...span.context, ...span.fields.filter(([key, value]) => FIELDS_SHOWN.test(key) && !(span.is_error && value === span.message))], trace),
     span.events.length > 0 && [
       h('h3', plural(span.events.length, 'event')),
       some(span.events, (event) =>
         h(
           'section',
           h('p', h('b', event.name), h('span.quiet', ` at ${duration(event.offset_us)}`)),
-          tagTable(event.tags),
+          tagTable(event.tags, trace),
         ),
       ),
     ],

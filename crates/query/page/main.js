@@ -19,6 +19,7 @@ const PING_TIMEOUT_MS = 3000;
 const VIEWS_KEPT = 8;
 const SCROLLING_KEYS = ['PageDown', 'PageUp', 'Home', 'End', 'ArrowDown', 'ArrowUp', ' '];
 const BEHIND_SECONDS_MAX = 3;
+const IDLE_SECONDS_MAX = 60;
 const PERIODS = {
   60: '1 minute',
   300: '5 minutes',
@@ -152,6 +153,7 @@ async function watchCluster() {
 function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, sampled_seconds_behind: sampledLag, size_warning: sizeWarning, traces, index }) {
   const isBehind = !index.has_ended && index.seconds_behind > BEHIND_SECONDS_MAX;
   const isHeldUp = hasStore && ['warn', 'bad'].includes(cluster.tone);
+  const isIdle = !index.has_ended && cluster.idle_seconds > IDLE_SECONDS_MAX;
   const [tone, words] = isPaused
     ? ['', 'Paused']
     : index.trouble
@@ -166,7 +168,9 @@ function showStatus({ has_store: hasStore, has_caught_up: hasCaughtUp, sampled_s
               ? ['', 'Ended']
               : isHeldUp
                 ? [cluster.tone, 'Held up']
-                : ['good', 'Live'];
+                : isIdle
+                  ? ['warn', `No spans for ${age(cluster.idle_seconds)}`]
+                  : ['good', 'Live'];
   refill(pulse, h(`i.dot.${tone}`), words);
   refill(
     notices,
@@ -261,7 +265,9 @@ suggest(box, document.querySelector('#suggestions'));
 periods.onpointerdown = periods.onkeydown = (event) => (periods.dataset.usedBy = event.type);
 periods.onchange = () => {
   if (periods.dataset.usedBy === 'pointerdown') periods.blur();
+  const [typed, wasEntered] = [box.value, box.value === toOneLine(parameters().q ?? '')];
   changePeriod(periods.value, null);
+  if (!wasEntered) box.value = typed;
 };
 pulse.onclick = togglePause;
 help.onclick = () => help.close();

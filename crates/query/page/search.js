@@ -6,9 +6,11 @@ import { quoted } from './format.js';
 
 const SUGGESTIONS_MAX = 50;
 const WHOLE_ID = /^(?:id:([0-9a-f]{1,32})|([0-9a-f]{16}|[0-9a-f]{32}))\/?$/i;
+/** An ID as it is copied from a log or from JSON, such as `"trace_id": "0x…",`. */
+const PASTED_ID = /^(?:["']?trace[._-]?id["']? *[=:] *)?["']?(?:0x)?([0-9a-f]{16}|[0-9a-f]{32})["']?[,;]?$/i;
 const TRACEPARENT = /^(?:traceparent: *)?[0-9a-f]{2}-([0-9a-f]{32})-[0-9a-f]{16}-[0-9a-f]{2}$/i;
 /** Captures the year, month, day, hour, minute, second and fraction. */
-const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)"?(\d{4})-(\d\d?)-(\d\d?)[Tt ] *(\d\d?):(\d\d?)(?::(\d\d?)(\.\d+)?)?"?(?=\s|$)/g;
+const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)"?(\d{4})-(\d\d?)-(\d\d?)(?:[Tt ] *(\d\d?):(\d\d?)(?::(\d\d?)(\.\d+)?)?|(?! +\d\d?:))"?(?=\s|$)/g;
 
 /**
  * The page shows local times, so it reads a time without a zone as one. The offset goes into the address, which then means
@@ -16,7 +18,7 @@ const LOCAL_TIME = /(?<=(?:^|\s)(?:since|until):)"?(\d{4})-(\d\d?)-(\d\d?)[Tt ] 
  * @param {string} words
  */
 export const withOffsets = (words) =>
-  words.replace(LOCAL_TIME, (typed, year, month, day, hour, minute, second = 0, fraction = '') => {
+  words.replace(LOCAL_TIME, (typed, year, month, day, hour = 0, minute = 0, second = 0, fraction = '') => {
     /** @param {(string | number)[]} numbers */
     const padded = (...numbers) => numbers.map((it) => String(it).padStart(2, '0'));
     const time = `${padded(year, month, day).join('-')}T${padded(hour, minute, second).join(':')}`;
@@ -42,6 +44,8 @@ export function addressOfSearch(words) {
   const id = WHOLE_ID.exec(words) ?? TRACEPARENT.exec(words);
   // Bare digits may be a value too. If no trace has them as its ID, that view goes on to search for `q`.
   if (id) return link(`/trace/${(id[1] ?? id[2]).toLowerCase()}`, { q: id[2] });
+  const [, pasted] = PASTED_ID.exec(words) ?? [];
+  if (pasted) return link(`/trace/${pasted.toLowerCase()}`, { q: pasted });
   const { group, any, class: kind } = path() === '/traces' ? parameters() : {};
   return link('/traces', { q: withOffsets(words), group, any, class: kind });
 }

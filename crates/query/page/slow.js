@@ -1,8 +1,8 @@
 // The view of slow traces: where they lose their time, and an example with its critical path.
 
-import { link, newestOnly, parameters, remember, subject } from './api.js';
+import { link, newestOnly, parameters, period, remember, subject } from './api.js';
 import { empty, figure, fill, h, isUnderMouse, markRow, onRowPicked, refill, row, stepRow } from './dom.js';
-import { createCountPlot, createServicesBox } from './failures.js';
+import { createCountPlot, createServicesBox, isLaterIncident } from './failures.js';
 import { age, count, duration, moment, percent, plural, rate } from './format.js';
 import { differences, name } from './group.js';
 import { createTrace, openAlone } from './trace.js';
@@ -10,7 +10,7 @@ import { createTrace, openAlone } from './trace.js';
 /**
  * @typedef {{service: string, operation: string, peer: string, key: string, traces: number, own_us: number, usual_us: number,
  *   examples: {id: string, span: string}[], comparison: import('./group.js').Comparison | null, surge: Surge | null}} Site
- * @typedef {{traces: number, usual_traces: number, sites: Site[]}} Slowness
+ * @typedef {{traces: number, usual_traces: number, has_baseline: boolean, sites: Site[]}} Slowness
  * @typedef {{start_second: number, end_second: number, traces: number, usual_rate: number, is_ongoing: boolean}} Surge
  * @typedef {{traces: number, counts: number[], surge: Surge | null}} SlowTraces
  */
@@ -23,26 +23,24 @@ const nameOf = (site) => name({ ...site, cause: '' });
 
 /** @type {(site: Site, slowness: Slowness) => string} */
 function times(site, slowness) {
-  const usual = site.usual_us ? `, and usually ${duration(site.usual_us)}` : slowness.usual_traces ? ', and usual traces lack it' : '';
+  const usual = site.usual_us ? `, and usually ${duration(site.usual_us)}` : slowness.has_baseline ? ', and usual traces lack it' : '';
   return `${duration(site.own_us)} of its own${usual}`;
 }
 
 /** @type {(slow: SlowTraces, slowness: Slowness, top: Site) => unknown[]} */
 function headline({ traces, surge: ofAll }, slowness, top) {
-  // Several causes each have their own start and rate.
-  const isOneOfSeveral = slowness.sites.some((it) => it !== top && it.surge) || (top.surge?.traces ?? 0) < (ofAll?.traces ?? 0) / 2;
-  const surge = (isOneOfSeveral && top.surge) || ofAll;
+  const surge = top.surge ?? ofAll;
   const [since, until] = [surge?.start_second ?? 0, surge?.end_second ?? 0];
-  const when = surge?.is_ongoing ? `Slow since ${moment(1000 * since)}` : `Slow from ${moment(1000 * since)} to ${moment(1000 * until, 1000 * since)}`;
+  const when = surge?.is_ongoing ? `Slow${period().end ? ' then,' : ''} since ${moment(1000 * since)}` : `Slow from ${moment(1000 * since)} to ${moment(1000 * until, 1000 * since)}`;
   return [
     surge ? h('p.verdict.warn', h('i.dot'), when, h('span', ` · for ${age(until - since)}`)) : h('p.verdict', h('i.dot'), 'No more traces are slow than usual'),
     h('h1', nameOf(top)),
-    h('p.because', `It takes ${times(top, slowness)}.`, !slowness.usual_traces && [' ', h('code', '--keep-percent 1'), ' would show what is usual.']),
+    h('p.because', `It takes ${times(top, slowness)}.`, !slowness.has_baseline && !top.usual_us && [' ', h('code', '--keep-percent 1'), ' would show what is usual.']),
     h(
       'dl',
       figure('Slow traces', count(surge?.traces ?? traces)),
       surge && [figure('Rate', rate(surge.traces / (until - since))), figure('Usually', surge.usual_rate ? rate(surge.usual_rate) : 'none')],
-      figure('Slowest here', percent(top.traces / slowness.traces)),
+      top.traces > 0 && figure('Slowest here', percent(top.traces / slowness.traces)),
     ),
   ];
 }
@@ -52,7 +50,11 @@ const siteRow = (site, slowness) =>
   row(
     '',
     site.key,
-    h('.what', h('.line', h('span.words', nameOf(site))), h('.cut.quiet', times(site, slowness))),
+    h(
+      '.what',
+      h('.line', h('span.words', nameOf(site))),
+      h('.line', site.surge && h('span.badge.warn', site.surge.is_ongoing ? 'surging' : 'surged'), h('.cut.quiet', times(site, slowness))),
+    ),
     h('.number', h('b', percent(site.traces / slowness.traces))),
   );
 
@@ -61,7 +63,8 @@ function nothing(status) {
   const { services } = parameters();
   if (!status.slow_traces)
     return empty('No slow traces', 'They are kept by ', h('code', 'etg reconfigure --keep-slower-than 2s'), ', or by a latency policy.');
-  if (services) return empty(`No trace was slow in ${services}`, h('a', { href: link('/slow', { services: null }) }, 'Show all services'));
+  if (services)
+    return [createServicesBox(), empty(`No trace was slow in ${services}`, h('a', { href: link('/slow', { services: null }) }, 'Show all services'))];
   return empty('No slow traces in this period', h('a', { href: link('/traces', { class: 'slow', any: 1 }) }, 'List all that are stored'));
 }
 
@@ -69,7 +72,7 @@ export function createSlow() {
   const [element, words, heads, list, apart, pager] = ['.view', '.headline', '.heads', '.list.sites', '.apart', '.pager'].map((it) => h(it));
   const [getOverview, getSlowness] = [newestOnly(), newestOnly()];
   /** @type {Slowness} */
-  let slowness = { traces: 0, usual_traces: 0, sites: [] };
+  let slowness = { traces: 0, usual_traces: 0, has_baseline: false, sites: [] };
   /** @type {SlowTraces} */
   let slow = { traces: 0, counts: [], surge: null };
   /** @type {Site | undefined} */
@@ -111,15 +114,17 @@ export function createSlow() {
 
   /** @param {boolean} reveal */
   async function choose(reveal) {
-    const [before, asked] = [site, parameters()];
-    site = slowness.sites.find((it) => it.key === asked.site) ?? slowness.sites[0];
+    const before = site;
+    site = slowness.sites.find((it) => it.key === parameters().site) ?? slowness.sites[0];
+    if (before?.key === site.key && isLaterIncident(site.surge, before.surge)) remember({ trace: null, span: null });
+    const asked = parameters();
     const isGone = asked.site && asked.site !== site.key;
     const gone = isGone && h('p.callout.warn', 'The newest slow traces no longer lose their time at the operation in this address.');
-    refill(words, gone, headline(slow, slowness, site.surge ? site : slowness.sites[0]));
+    refill(words, gone, trace.outside(site.surge), headline(slow, slowness, site.surge ? site : slowness.sites[0]));
     markRow(list, site.key, reveal);
     apart.hidden = !site.comparison;
     if (site.comparison) refill(apart, differences(site.comparison, site));
-    if (before?.key === site.key && trace.isShown()) return;
+    if (before?.key === site.key && before.surge?.start_second === site.surge?.start_second && trace.isShown()) return;
     [examples, example] = [site.examples, asked.trace ?? site.examples[0].id];
     await trace.show(example, asked.span, examples.find((it) => it.id === example)?.span);
   }

@@ -267,7 +267,13 @@ export function createTrace({ extras, onSpan } = {}) {
   const keys = Object.fromEntries(
     Object.entries(actions).map(([key, act]) => [key, () => waterfall && act()]),
   );
-  return { element, show, update, keys, isRecent, isAbsent: () => isAbsent, isShown: () => Boolean(waterfall) && !trace.isGone };
+  /** A notice if the trace that is shown is not of this incident, as when an old link names it. */
+  function outside(surge) {
+    const second = waterfall ? trace.failed_ms / 1000 : NaN;
+    const isOutside = surge && (second < surge.start_second || (second >= surge.end_second + 1 && !surge.is_ongoing));
+    return isOutside && h('p.callout.info', 'The trace below is from outside this incident.');
+  }
+  return { element, show, update, keys, outside, isRecent, isAbsent: () => isAbsent, isShown: () => Boolean(waterfall) && !trace.isGone };
 }
 
 function notFound(id) {

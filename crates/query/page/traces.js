@@ -10,8 +10,9 @@ import { createTrace, limitBadge, openAlone, policyBadge } from './trace.js';
 
 /** The values of the parameter `class`, with their names. */
 const CLASSES = { kept: 'All', error: 'Error', slow: 'Slow', sampled: 'Sampled', dropped: 'Dropped' };
-/** In a paused list, so many of the rows that are still arriving are read again at each refresh, in turn. */
-const ROWS_UPDATED_MAX = 5;
+/** In a paused list, the rows on the screen are read again at each refresh, and so many of the others in turn. */
+const OTHER_ROWS_UPDATED = 20;
+const ROWS_UPDATED_MAX = 100;
 
 /** The traces of a class in each slot of an overview. */
 function countsOf(kind, { counts, sampled_counts: others, slow, groups }) {
@@ -25,6 +26,15 @@ function stateBadge({ state, late_spans: lateSpans }) {
   if (state === 'possibly_incomplete') return h('span.badge.warn', 'possibly incomplete');
   return lateSpans > 0 && h('span.badge.warn', plural(lateSpans, 'late span'));
 }
+
+/** A notice of the traces that a search may have missed. */
+const partlySearched = ({ partly_searched: ids }) =>
+  ids.length > 0 &&
+  h(
+    'p.callout.warn',
+    'These traces are too large to be searched in full, and their downloads have all spans: ',
+    ids.map((id) => [h('a', { href: link(`/trace/${id}`) }, h('code', id)), ' ']),
+  );
 
 function traceRow(trace) {
   return row(
@@ -47,7 +57,7 @@ function traceRow(trace) {
 }
 
 export function createTraces() {
-  const { q, group, any, unfolded, trace: linked, span: linkedSpan, class: kind } = parameters();
+  const { q, group, any, unfolded, trace: linked, span: linkedSpan, before: linkedPage, class: kind } = parameters();
   // A search hides nothing, since its one match may be over the limit.
   const isFolded = !q && !unfolded;
   const isSearch = Boolean(q || any);
@@ -70,7 +80,8 @@ export function createTraces() {
     chosen = linked,
     isChosenShown = false,
     hasCaughtUp,
-    isHeld = Boolean(linked);
+    isLoaded = false,
+    isHeld = Boolean(linked || linkedPage);
   list.setAttribute('role', 'listbox');
   list.setAttribute('aria-label', 'Traces');
   plot.element.hidden = true;
@@ -89,11 +100,13 @@ export function createTraces() {
     const tab = ([key, words]) =>
       totals[key] !== 0 && h('a.button', { href: link('/traces', { q, any, class: key }), 'aria-current': key === shown }, words);
     refill(classes, !group && totals.sampled + totals.dropped > 0 && Object.entries(CLASSES).map(tab));
-    const isStill = asked && (isHeld || list.scrollTop > 0 || (traces.length > 0 && isUnderMouse(list)));
+    const isStill = isLoaded && (isHeld || list.scrollTop > 0 || (traces.length > 0 && isUnderMouse(list)));
     if (!isStill) {
       asked = { q: q && withOffsets(q), group, class: listedClass, ...(any || !overview.counts.length ? {} : timeOf(overview)) };
       askedPeriod = overview;
-      await Promise.all([load(null), !q && showFold()]);
+      await Promise.all([load(linkedPage, []), !q && showFold()]);
+      if (linkedPage) markRow(list, chosen, true);
+      isLoaded = true;
     }
     await trace.update();
     if (isStill) await updateRows();
@@ -102,7 +115,7 @@ export function createTraces() {
       h(
         'span.cut',
         `${count(traces.length)}${next ? '+' : ''} ${traces.length === 1 ? 'trace' : 'traces'}`,
-        ', newest first',
+        linkedPage ? ' from further back' : ', newest first',
         group && ` · ${ofGroup?.title.replace(' -> ', ' → ') ?? 'one group'}`,
       ),
       group && h('a', { href: link('/traces', { q, any }) }, 'All groups'),
@@ -117,14 +130,18 @@ export function createTraces() {
 
   /** A paused list keeps its rows and their order, but each goes on saying what its trace is now. */
   async function updateRows() {
-    const arriving = traces.filter((it) => it.state === 'still_arriving');
-    const due = arriving.slice(0, ROWS_UPDATED_MAX).map(() => arriving[turn++ % arriving.length]);
-    const update = async (listed) => {
-      const [fresh] = (await get('/etg/traces', { q: `id:${listed.id}`, limit: 1 })).traces;
-      const element = list.querySelector(`[data-key="${listed.id}"]`);
-      if (element && fresh?.id === listed.id) refill(element, [...traceRow(Object.assign(listed, fresh)).childNodes]);
+    const rows = [...list.querySelectorAll('.row')];
+    const isOnScreen = (element) => {
+      const { top, bottom } = element.getBoundingClientRect();
+      return bottom > 0 && top < innerHeight;
     };
-    await Promise.all(traces.filter((it) => it.id === chosen || due.includes(it)).map(update));
+    const others = rows.slice(0, OTHER_ROWS_UPDATED).map(() => rows[turn++ % rows.length]);
+    const due = new Map([...rows.filter(isOnScreen), ...others].slice(0, ROWS_UPDATED_MAX).map((it) => [it.dataset.key, it]));
+    if (!due.size) return;
+    for (const fresh of await get('/etg/summaries', { ids: [...due.keys()].join() })) {
+      const listed = traces.find((it) => it.id === fresh.id);
+      if (listed) refill(due.get(fresh.id), [...traceRow(Object.assign(listed, fresh)).childNodes]);
+    }
   }
 
   async function showFold() {
@@ -133,7 +150,8 @@ export function createTraces() {
     refill(fold, some.length > 0 && h('a', { href }, `${isFolded ? 'Show also' : 'Hide'} the traces over the limit on exports`));
   }
 
-  async function load(before) {
+  /** Lists the page that begins at the cursor `before`, after the `earlier` traces. */
+  async function load(before, earlier) {
     let found;
     try {
       found = await getList('/etg/traces', { ...asked, before, over_limit: isFolded ? false : null });
@@ -145,13 +163,14 @@ export function createTraces() {
       );
     }
     if (!found) return;
-    [traces, next] = [before ? [...traces, ...found.traces] : found.traces, found.next];
+    [traces, next] = [[...earlier, ...found.traces.map((it) => ({ ...it, page: before }))], found.next];
     if (isSearch) showPlot(traces.length > 0 && countMatches(traces, found.is_in_period && askedPeriod), null, nameOfMatches(traces.length, Boolean(next)));
     if (!traces.length && !next) {
       return refill(
         list,
+        partlySearched(found),
         empty(
-          hasCaughtUp ? 'No trace matches' : 'No match so far: the index is catching up',
+          !hasCaughtUp ? 'No match so far: the index is catching up' : found.partly_searched.length ? 'No match in the spans that were searched' : 'No trace matches',
           found.readings.length > 0 && [`Looked for ${found.readings.join(', and ')}.`, h('br')],
           (found.is_in_period || isOfOneClass || Boolean(group)) && h('a', { href: link('/traces', { q, any: 1 }) }, 'Search all that is stored'),
         ),
@@ -159,7 +178,9 @@ export function createTraces() {
     }
     const further = found.traces.length ? 'Look further back' : 'The search has paused. Look further back';
     const doubt = found.may_skip && h('p.callout.warn', 'The server has lost track of what has changed since this list was begun, so it may lack or repeat some.');
-    fill(list, traces.map(traceRow), doubt, next && fill(more, h('button', { onclick: loadMore }, further)));
+    const hadFocus = more.contains(document.activeElement);
+    fill(list, traces.map(traceRow), doubt, partlySearched(found), next && fill(more, h('button', { onclick: loadMore }, further)));
+    if (hadFocus) (more.isConnected ? more.querySelector('button') : list).focus({ preventScroll: true });
     // A search that reads each trace may need several requests to find the first.
     isHeld ||= !traces.length;
     if (!chosen && traces.length) {
@@ -172,7 +193,13 @@ export function createTraces() {
 
   async function loadMore() {
     isHeld = true;
-    if (next) await load(next);
+    if (!next) return;
+    try {
+      await load(next, traces);
+    } catch (error) {
+      more.querySelector('.callout')?.remove();
+      more.prepend(h('p.callout.warn', `Older traces could not be loaded: ${error.message}. Try again.`));
+    }
   }
 
   async function choose(id, reveal) {
@@ -184,7 +211,8 @@ export function createTraces() {
   function pick(id) {
     if (!id) return;
     isHeld = true;
-    remember({ trace: id, span: null });
+    // The address names the trace's page too, as the first may not have it.
+    remember({ trace: id, span: null, before: traces.find((it) => it.id === id)?.page });
     choose(id, true);
     if (id === traces.at(-1)?.id) loadMore();
   }

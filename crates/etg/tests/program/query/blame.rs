@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::browser::{after, keep, open};
 use super::incidents::{ANY, DEAD_PEER, Failures, START};
 use super::sampled::request;
-use super::told::Inbox;
+use super::told::{Inbox, settled_ledgers};
 use super::{Query, list, text};
 use crate::harness::{World, noise, wait_for};
 
@@ -21,11 +21,15 @@ fn address_of(query: &Query, cause: &str) -> String {
 
 pub const KEPT: &str = "--keep-slower-than 600ms --keep-percent 20";
 
-/// The request with this `number`, of 40 a second since `began`. It takes so many `millis` in each of three services.
+/// The request with this `number`, of 40 a second since `began`. It takes so many `millis` in each of three services, or
+/// skips one for 0.
 pub fn visit(began: u64, number: u64, millis: [u64; 3]) -> String {
     let (id, start) = (noise(number, 0), began + 25 * number);
     let (mut at, mut lines) = (start, String::new());
     for (span, (service, own)) in (2..).zip(["ads", "db", "search"].into_iter().zip(millis)) {
+        if own == 0 {
+            continue;
+        }
         lines += &request(id, [span, 1], [at, own], &format!("{service}|handle|h|"));
         at += own;
     }
@@ -126,4 +130,127 @@ fn a_second_cause_of_slowness_has_its_own_alert_start_and_rate() {
     after(&browser, "", ".headline h1", "search handle");
     after(&browser, "", ".headline dl", &figure(&sites[1], "traces").to_string());
     keep(&browser, "second-slowness");
+}
+
+/// Of 30 requests a second, two in three are checkouts, which ask the peer `fraud`. Half of all go to version 2.1.0, which throws
+/// before that call from the second `throws_from` on. The peer is down from the second 60 on.
+fn rollout(throws_from: u64) -> World {
+    let (world, began) = (World::new(1), 1_000 * (UNIX_EPOCH.elapsed().unwrap().as_secs() - 100));
+    let visit = |number: u64| {
+        let (id, start, second) = (noise(number, 0), began + 1_000 * number / 30, number / 30);
+        let version = ["2.0.3", "2.1.0"][number as usize % 2];
+        let span = |ids, name: &str, tags: &str| {
+            request(
+                id,
+                ids,
+                [start, 9 - ids[0]],
+                &format!("shop|{name}|h|version={version}&{tags}"),
+            )
+        };
+        let call = "span.kind=client&server.address=fraud";
+        if number.is_multiple_of(3) {
+            span([1, 0], "browse", "")
+        } else if version == "2.1.0" && second >= throws_from {
+            span([1, 0], "checkout", &format!("error=1&{THROWN}"))
+        } else if second >= 60 {
+            span([1, 0], "checkout", "error=1")
+                + &span([2, 1], "GET", &format!("error=1&{DEAD_PEER}"))
+        } else {
+            span([1, 0], "checkout", "") + &span([2, 1], "GET", call)
+        }
+    };
+    world.append(0, String::from_iter((1..3_000).map(visit)));
+    world.up("--input otlp-json --collectors 1 --reach-time 5s --keep-percent 50").succeeds();
+    world
+}
+
+#[test]
+fn the_good_version_is_not_blamed_for_a_dead_peer_that_the_bad_one_never_calls() {
+    for throws_from in [0, 30, 60] {
+        let (inbox, runtime) = (Inbox::default(), tokio::runtime::Runtime::new().unwrap());
+        let world = rollout(throws_from);
+        let query =
+            Query::of_ended(&world, &format!("--notify-webhook {}/", inbox.serve(&runtime)));
+        let browser = open(&world, &address_of(&query, "connection refused"));
+        after(&browser, "", ".apart", "Nothing that chance would not explain");
+        browser.open(&address_of(&query, "KeyError")).unwrap();
+        after(&browser, "", ".apart", "version=2.1.0");
+        let of_peer = || inbox.at("/").into_iter().find(|it| it["commonLabels"]["peer"] == "fraud");
+        assert!(
+            !wait_for("the peer's alert", of_peer).to_string().contains("2.0.3"),
+            "{throws_from}"
+        );
+    }
+}
+
+#[test]
+fn the_incident_that_has_ended_last_is_the_headline() {
+    let failures = Failures::default().with_usual(0..400).add(200..260, 20.0, DEAD_PEER, ANY);
+    let (world, query) = failures.add(330..360, 2.0, THROWN, ANY).serve("");
+    let browser = open(&world, &query.url);
+    after(&browser, "", ".headline", "Failed from");
+    after(&browser, "", ".headline h1", "KeyError");
+    after(&browser, "", ".groups .row:nth-child(2)", "connection refused");
+    keep(&browser, "latest-incident");
+}
+
+#[test]
+fn a_group_whose_only_neighbour_surges_too_says_why_it_has_no_comparison() {
+    let failures =
+        Failures::default().add(0..100, 0.5, "error.message=elsewhere", ANY).in_service("mail");
+    let failures = failures.add(60..100, 5.0, DEAD_PEER, ANY).add(70..100, 5.0, THROWN, ANY);
+    let (world, query) = failures.serve("");
+    let browser = open(&world, &address_of(&query, "KeyError"));
+    after(
+        &browser,
+        "",
+        ".apart",
+        "The other error traces through pay are in incidents of their own",
+    );
+}
+
+#[test]
+fn causes_of_slowness_in_turn_each_have_their_own_figures_and_link() {
+    let world = visits(|second, number| {
+        let millis = |seconds: std::ops::Range<u64>| {
+            if seconds.contains(&second) && number % 4 == 0 { 700 } else { 4 }
+        };
+        [1, millis(30..60), millis(65..100)]
+    });
+    let query = Query::of_ended(&world, "");
+    let sites = query.get("/api/etg/slow")["sites"].take();
+    let figures = |it: &Value| {
+        let surge = &it["surge"];
+        serde_json::json!([
+            it["service"],
+            surge["traces"],
+            surge["usual_rate"],
+            surge["is_ongoing"]
+        ])
+    };
+    let figures = Value::from_iter(list(&sites).iter().map(figures));
+    assert_eq!(figures, serde_json::json!([["search", 350, 0.0, true], ["db", 300, 0.0, false]]));
+    let (group, db) = (query.get("/api/etg/groups")["slow"]["id"].take(), &sites[1]);
+    let (start, key) = (&db["surge"]["start_second"], text(&db["key"]));
+    let browser =
+        open(&world, &format!("{}/slow?group={group}&incident={start}&site={key}", query.url));
+    after(&browser, "", ".headline h1", "db handle");
+    after(&browser, "", ".headline dl", "300");
+    keep(&browser, "slowness-in-turn");
+}
+
+#[test]
+fn one_cause_that_slows_two_kinds_of_request_fires_one_alert() {
+    let world = visits(|second, number| {
+        let [ads, search] = if number % 2 == 0 { [450, 0] } else { [0, 450] };
+        [ads, if second < 60 { 4 } else { 304 }, search]
+    });
+    let (inbox, runtime) = (Inbox::default(), tokio::runtime::Runtime::new().unwrap());
+    let query = Query::of_ended(&world, &format!("--notify-webhook {}/", inbox.serve(&runtime)));
+    let sites = query.get("/api/etg/slow")["sites"].take();
+    let [site] = list(&sites) else { panic!("{sites}") };
+    assert!(site["service"] == "db" && site["surge"]["traces"] == 1_600, "{site}");
+    wait_for("the ledger", || (runtime.block_on(settled_ledgers(&world)) == 1).then_some(()));
+    let services = inbox.at("/").into_iter().map(|it| text(&it["commonLabels"]["service"]));
+    assert_eq!(Vec::from_iter(services), ["db"]);
 }

@@ -55,6 +55,12 @@ impl Failures {
         self
     }
 
+    /// Moves all failures so far to another `service`.
+    pub fn in_service(mut self, service: &str) -> Self {
+        self.traces.iter_mut().for_each(|it| it.1 = it.1.replace("|pay|", &format!("|{service}|")));
+        self
+    }
+
     /// Adds the failures that there always are.
     pub fn with_usual(self, seconds: Range<u64>) -> Self {
         self.add(
