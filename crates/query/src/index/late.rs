@@ -157,7 +157,7 @@ fn add_merged_row(
         window: reader.progress.checkpoint.window,
         shard: loaded.part().1,
         output_millis: reader.groups.get(&brief.group).map_or(0, |it| it.last_output_millis),
-        marks: Marks { is_open_ended: completeness.is_open_ended, ..row.marks },
+        marks: Marks { is_open_ended: completeness.is_open_ended, ..row.marks.clone() },
         keeping: row.keeping.clone(),
         spans: row.spans,
         late_spans: *late_spans,

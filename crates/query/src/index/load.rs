@@ -131,6 +131,7 @@ impl Loaded {
             doubts: records()
                 .map(|record| record.marks.doubts)
                 .fold(self.further.doubts, Doubts::and),
+            missing: records().flat_map(|record| &record.marks.missing).copied().collect(),
             is_end_inferred: silent_peers.is_some(),
             late_spans: (late_spans + self.further.spans) as u64,
             is_open_ended: Some(records().any(|record| record.marks.is_open_ended == Some(true))),

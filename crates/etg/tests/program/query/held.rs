@@ -345,3 +345,59 @@ fn a_sampled_trace_that_fails_and_is_held_is_listed_and_counted_once() {
     assert_eq!(trace["state"], "still_arriving");
     wait_for("the count", || (sampled() == 0).then_some(()));
 }
+
+#[test]
+fn a_call_whose_server_span_is_on_the_page_is_not_said_to_lack_it() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(&format!("{FLAGS} --hold 3s")));
+    for (trace, message) in [(1, "Read timed out"), (2, "HTTP 500")] {
+        let [root, mut call] =
+            timeout(trace, "tax").map(|it| Span { end_time_unix_nano: 2_000_000_000, ..it });
+        call.status.as_mut().unwrap().message = message.into();
+        send(
+            &world,
+            0,
+            &[root, call, Span { end_time_unix_nano: 1_500_000_000, ..failed(callee(trace)) }],
+        );
+    }
+    for trace in [1, 2] {
+        let on_page =
+            || get(&query.url, &format!("/api/etg/traces/{}", id(trace))).1["completeness"].take();
+        let is_output = |it: &Value| it.is_object() && it["state"] != "still_arriving";
+        let said =
+            wait_for("the trace", || Some(on_page()).filter(is_output))["sentences"].to_string();
+        assert!(
+            !said.contains("the server span of a call") && !said.contains("--silent-peer"),
+            "{said}"
+        );
+    }
+}
+
+#[test]
+fn a_mark_names_the_span_that_only_earlier_traces_have_led_to_expect() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(&format!("{FLAGS} --hold 3s")));
+    let answered = |trace| {
+        let [root, mut call] = timeout(trace, "stock");
+        let mut status = timeout(trace, "500")[1].attributes[1].clone();
+        status.key = "http.response.status_code".into();
+        call.attributes.push(status);
+        [root, call, failed(callee(trace))]
+    };
+    let mut firsts = (1..).step_by(100);
+    let marked = wait_for("a marked trace", || {
+        let first = firsts.next().unwrap();
+        send(&world, 0, &Vec::from_iter((first + 1..first + 50).flat_map(answered)));
+        send(&world, 0, &answered(first)[..2]);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+        let traces = query.get("/api/etg/traces?limit=1000")["traces"].take();
+        list(&traces)
+            .iter()
+            .find(|it| it["state"] == "possibly_incomplete")
+            .map(|it| text(&it["id"]))
+    });
+    let sentences =
+        query.get(&format!("/api/etg/traces/{marked}"))["completeness"]["sentences"].take();
+    assert_eq!(sentences[1], "It lacks the server span of a call to stock.");
+    assert_eq!(world.json(&format!("show {marked}"))["completeness"]["sentences"], sentences);
+}

@@ -176,7 +176,7 @@ impl<'a> ChunkBuilder<'a> {
 
     /// Counts a `trace` that has `failed` at this time, and adds the terms of it as a whole. Returns its group and its subgroup.
     fn list(&mut self, trace: &Trace, about: &About, failed: i64) -> (i64, Option<i64>) {
-        let About { kind, output_millis, marks, ref keeping, .. } = *about;
+        let About { kind, output_millis, ref marks, ref keeping, .. } = *about;
         let times = (failed, output_millis);
         let (group, mut subgroup) = (self.count_in(group_of(trace, keeping), times), None);
         let may_lack_spans = kind == Kind::Arriving || !marks.doubts.is_empty();

@@ -70,7 +70,8 @@ fn remarks(page: &StoredPage, gathered: &Gathered) -> Remarks {
     // Only the spans can tell this for a part of version 10.
     let (is_noted, notes) = (page.plan().version >= Version::V11, page.notes(id));
     let is_open_ended = is_noted.then(|| notes.as_ref().is_some_and(|it| it.is_open_ended));
-    (Marks { doubts: page.doubts(id), is_open_ended }, notes, page.shard())
+    let missing = notes.as_ref().map(|it| it.missing.clone()).unwrap_or_default();
+    (Marks { doubts: page.doubts(id), is_open_ended, missing }, notes, page.shard())
 }
 
 /// One thread's means to make rows.
@@ -310,13 +311,16 @@ impl<'a> Indexer<'a> {
         gathered: &Gathered,
         marks: Marks,
     ) -> (Marks, Vec<String>) {
-        let (Marks { doubts, is_open_ended }, format) = (marks, self.common.format);
+        let (Marks { doubts, is_open_ended, .. }, format) = (marks.clone(), self.common.format);
         let Some((_, hold)) = plan.settings.reach_and_hold().filter(|_| kind != Kind::Arriving)
         else {
-            return (Marks { doubts, is_open_ended: None }, Vec::new());
+            return (Marks { is_open_ended: None, ..marks }, Vec::new());
         };
         let is_end_inferred = is_open_ended.is_none() && kind != Kind::Late;
-        let known = Completeness { doubts, is_end_inferred, ..<_>::default() };
+        let mut known = Completeness { doubts, is_end_inferred, ..<_>::default() };
+        if known.may_have_open_ends() {
+            known.missing.clone_from(&marks.missing);
+        }
         let item = |(span, [resource, scope]): (_, [&Arc<Context>; 2])| {
             let mut item = Vec::new();
             write_item(format, [&[], &resource.abridged, &scope.abridged], span, |it| {
@@ -328,6 +332,6 @@ impl<'a> Indexer<'a> {
         let found =
             known.with_open_ends(format, items.iter().map(|it| &it[..]), &hold.silent_peers);
         let peers = found.unanswered_peers().into_iter().map(Into::into).collect();
-        (Marks { doubts, is_open_ended: is_open_ended.or(found.is_open_ended) }, peers)
+        (Marks { is_open_ended: is_open_ended.or(found.is_open_ended), ..marks }, peers)
     }
 }

@@ -88,10 +88,12 @@ impl Row {
 }
 
 /// What a part says about one of its traces.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Marks {
     pub doubts: Doubts,
     pub is_open_ended: Option<bool>,
+    /// As [`etg_core::TraceNotes::missing`].
+    pub missing: Vec<u64>,
 }
 
 /// What the sampling policies have made of a trace.
