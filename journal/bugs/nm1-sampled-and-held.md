@@ -13,4 +13,6 @@ While the sampled traces are behind, a search also looks each of them up among t
 
 **Tests.** `a_sampled_trace_that_fails_and_is_held_is_listed_and_counted_once`, and the case NM1.
 
-**What remains.** While the sampled traces are behind, which the page says, their plot still has such a trace.
+**Wrong guess.** The sampled row was first hidden on every page. A list that had passed the error trace's place then had neither, as `a_sampled_trace_that_fails_between_two_pages_is_not_missed` showed.
+
+**What remains.** A later page can still repeat such a trace. While the sampled traces are behind, which the page says, their plot still has such a trace.

@@ -204,6 +204,7 @@ impl Snapshot {
             return Ok(None);
         }
         let deadline = Instant::now() + SEARCH_TIME_MAX;
+        let listed_from = search.before.map_or(i64::MAX, |it| it.failed);
         let times = in_nanos(&search.seconds.clone().unwrap_or(0..i64::MAX));
         let end = Place { failed: times.end, rank: 0 };
         let (mut before, mut count) =
@@ -217,8 +218,8 @@ impl Snapshot {
             {
                 let summaries = self.read_each(some, |&found| {
                     let summary = self.summary(found)?;
-                    let is_stale =
-                        !summary.class.has_failed() && self.is_superseded(summary.trace_id)?;
+                    let is_stale = !summary.class.has_failed()
+                        && self.is_superseded(summary.trace_id, listed_from)?;
                     Ok((!is_stale).then_some(summary))
                 })?;
                 let mut summaries = Vec::from_iter(summaries.into_iter().flatten());

@@ -45,12 +45,16 @@ impl Snapshot {
         })
     }
 
-    /// Whether the sampled trace `id` has failed since, and is listed only because its family has yet to learn that.
-    pub(super) fn is_superseded(&self, id: TraceId) -> Result<bool> {
+    /// Whether the sampled trace `id` has failed since, and is listed only because its family has yet to learn that. The error
+    /// trace must have failed `before` this time: a list that has passed its place would otherwise have neither of the two.
+    pub(super) fn is_superseded(&self, id: TraceId, before: i64) -> Result<bool> {
         for segment in self.unreconciled() {
             for row in self.rows_with(segment, Fact::Id(id))? {
                 let whole = self.row(row)?;
-                if whole.id == id && (whole.keeping.supersedes || whole.kind == Kind::Arriving) {
+                if whole.id == id
+                    && (whole.keeping.supersedes || whole.kind == Kind::Arriving)
+                    && self.brief_if_listed(row)?.is_some_and(|it| it.failed < before)
+                {
                     return Ok(true);
                 }
             }
