@@ -57,7 +57,11 @@ Each is one run on a busy machine.
 | IN6 | All 144 are whole |
 | IN12 | Whole after 86 s, and marked |
 | A Collector's request hangs for 30 s | Whole, and marked |
+| NR3, NI3 | The output waits 71 s and 37 s |
+| Pods that come and go, phones, long batches and a replay | No mark, and at most 7 s |
 | IN5, 900 | Still partial and marked, as a receiver's failure explains them |
+
+Of 320 fresh seeds, one failed, as it does on 436a3c48 (39073190024). Seeds seldom have a steady sender, as few of their spans have true clocks. The week of ordinary faults and the loss of a zone at the target were not run again.
 
 ## Costs
 

@@ -410,7 +410,7 @@ plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
 file=senders/src/model.rs plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
     'self.outages.retries_at(left, self.reach_millis, |_| true)' 'Retries::none(left)'
 plant absence-extends-no-wait 'a_quiet_sender_meets meets_a_killed_receiver_long' \
-    'it.kind != OutageKind::FullLog' '!matches!(it.kind, OutageKind::FullLog | OutageKind::Absence)'
+    'begun.map(|it| it.delivered_by(due, reach_millis))' 'begun.filter(|it| it.kind != OutageKind::Absence).map(|it| it.delivered_by(due, reach_millis))'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
     'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
 file=senders/src/outages.rs plant every-trace-may-have-lost-spans prompt_and_unmarked \
@@ -764,7 +764,7 @@ plant deferred-spans-are-forgotten errors_that_all_come_late \
 
 file=senders/src/outages.rs
 plant full-log-delays-no-trace a_full_log_delays \
-    'begun.map(|it| it.over_at(reach_millis)).fold(due, Ord::max)' 'due'
+    'begun.map(|it| self.confirmed_at(it.over_at(reach_millis))).fold(due, Ord::max)' 'due'
 
 file=rpc/src/dispatch/peers.rs
 plant stuck-is-not-compared slow_for_all_assemblers \
