@@ -38,6 +38,7 @@ The first version overflowed the simulator's stack, since the readers lay in the
 **Reading the sampled parts directly failed.** Three of about 300 fresh seeds broke `parts_are_reproducible`: retention had deleted a sampled part when the trace was released, and a later rebuild still found it.
 No plan can promise those parts, as each retained window would then keep a further period of them. So the first assembler stores what it could take beside the new part, and all others use that (`store/src/taken_spans.rs`).
 Two more seeds had wrong marks. A trace whose sampled spans are gone now gets `began_before_lookback` only if it has no other mark, and `lookback_shortened` is lifted if the sampled output was unmarked and still watched at the error.
+Those five of 400 seeds then passed, as did 400 fresh ones from 683500000. Two are frozen.
 
 **What remains.** If retention has deleted the sampled trace, the error trace lacks those spans and is marked. The copies do not count towards `--retain-size`.
 The trace can be whole and still be marked `began_before_lookback`, as nothing proves that the sampled trace was watched without a break. Late records that an earlier release wrote are not found.

@@ -47,7 +47,7 @@ impl Loss {
         let sampled = self.sampled.with(before.sampled, u64::saturating_sub);
         let deleted = "are lost to this export: retention has deleted";
         if !skipped.is_zero() {
-            error!("{skipped} {deleted} them before they were sent");
+            error!("{skipped} {deleted} windows before they were sent");
         }
         if !sampled.is_zero() {
             error!("{sampled} {deleted} sampled traces before they were sent");
@@ -59,8 +59,8 @@ impl Loss {
             match self.uncounted_max {
                 u64::MAX => error!("traces {deleted} windows before they were sent"),
                 all => error!(
-                    "this share's traces among at most {} traces and late records {deleted} those before \
-                     the share had read them, and the store does not record which shares they were for",
+                    "traces are lost to this export, unless all were of other shares: retention has deleted at most {} \
+                     traces and late records before this share had read them",
                     all - before.uncounted_max
                 ),
             }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{Export, Plan, WindowId};
+use etg_core::{Doubt, Doubts, Export, Plan, WindowId};
 use etg_index::EntryHash;
 
 use crate::records::{Past, Record};
@@ -81,6 +81,43 @@ impl SampledOutputs {
         };
         self.spans.iter().filter_map(output).collect()
     }
+}
+
+/// What is known of the sampled output of an error trace that is due.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum SampledSpans {
+    /// Its records were not looked up.
+    Unknown,
+    /// It has records as a sampled trace.
+    Recorded,
+    /// The store has what it has taken, and a repair is about to use that.
+    Stored,
+    /// The row lacks no span of that output, as far as can be told.
+    Settled,
+    /// That output had all its spans from before its first error, so it has lost none by a shortened lookback.
+    Complete,
+    /// The row lacks some that cannot be had.
+    Lost,
+}
+
+impl SampledSpans {
+    /// Whether the row must wait for more to be known, given that it `may_lack` spans of a sampled output.
+    pub fn is_awaited(self, may_lack: bool) -> bool {
+        self == Self::Stored || may_lack && matches!(self, Self::Unknown | Self::Recorded)
+    }
+
+    /// The marks of a trace that would otherwise have these `doubts`.
+    pub fn doubts(self, doubts: Doubts) -> Doubts {
+        let kept =
+            doubts.iter().filter(|&it| self != Self::Complete || it != Doubt::LookbackShortened);
+        let kept = kept.fold(Doubts::default(), |all, it| all.with(it, true));
+        kept.with(Doubt::BeganBeforeLookback, self == Self::Lost && doubts.is_empty())
+    }
+}
+
+/// Whether one of these `doubts` says that the trace may have lost spans to the lookback.
+pub fn blames_lookback(doubts: Doubts) -> bool {
+    doubts.iter().any(|it| matches!(it, Doubt::BeganBeforeLookback | Doubt::LookbackShortened))
 }
 
 #[cfg(test)]

@@ -9,14 +9,16 @@
 use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
-use etg_core::{Doubt, Doubts, Plan, WindowId};
+use etg_core::{Doubt, Plan, WindowId};
 use etg_index::{EntryHash, RecordIndex};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::Item;
 use etg_span::{Shard, TraceId, TraceKey};
 use etg_store::{Checkpoint, NextTrace, Sections, Store, StoreError, TakenSpans, Traces};
 use etg_stream::{Position, StreamId};
-use etg_table::{IndexKind, Record, SampledOutput, SampledOutputs, extension_key, late_span_key};
+use etg_table::{
+    IndexKind, Record, SampledOutput, SampledOutputs, SampledSpans, extension_key, late_span_key,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Table;
@@ -32,43 +34,6 @@ const PARTS_AT_ONCE: usize = 4;
 const PIECE_BYTES: usize = 1 << 20;
 /// A trace takes no further spans beyond this size, with their contexts.
 const TAKEN_BYTES_MAX: usize = 64 << 20;
-
-/// What is known of the sampled output of an error trace that is due.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum SampledSpans {
-    /// Its records were not looked up.
-    Unknown,
-    /// It has records as a sampled trace.
-    Recorded,
-    /// The store has what it has taken, and a repair is about to use that.
-    Stored,
-    /// The row lacks no span of that output, as far as can be told.
-    Settled,
-    /// That output had all its spans from before its first error, so it has lost none by a shortened lookback.
-    Complete,
-    /// The row lacks some that cannot be had.
-    Lost,
-}
-
-impl SampledSpans {
-    /// Whether the row must wait for more to be known, given that it `may_lack` spans of a sampled output.
-    pub fn is_awaited(self, may_lack: bool) -> bool {
-        self == Self::Stored || may_lack && matches!(self, Self::Unknown | Self::Recorded)
-    }
-
-    /// The marks of a trace that would otherwise have these `doubts`.
-    pub fn doubts(self, doubts: Doubts) -> Doubts {
-        let kept =
-            doubts.iter().filter(|&it| self != Self::Complete || it != Doubt::LookbackShortened);
-        let kept = kept.fold(Doubts::default(), |all, it| all.with(it, true));
-        kept.with(Doubt::BeganBeforeLookback, self == Self::Lost && doubts.is_empty())
-    }
-}
-
-/// Whether one of these `doubts` says that the trace may have lost spans to the lookback.
-pub fn blames_lookback(doubts: Doubts) -> bool {
-    doubts.iter().any(|it| matches!(it, Doubt::BeganBeforeLookback | Doubt::LookbackShortened))
-}
 
 /// The reader of the sampled output in the part of `window` that has the trace `id`, and the first thing that it has read.
 async fn open(

@@ -23,7 +23,7 @@ for megabytes in range(450):
     sleep_until(began + megabytes / 3)
     spans = [span(new_trace(), 1, kind=SERVER, error=True, tags={"body": random.randbytes(100_000)}) for _ in range(10)]
     if not sender.deliver(request(spans), patience=40):
-        status = str(up.status())
-        is_excused = option("demand", "intake") == "warning" and "otlp-" in status and "etg " in status
+        status = " ".join(up.etg("status")[1].split())
+        is_excused = option("demand", "intake") == "warning" and "etg export release otlp-" in status
         verdict(not is_excused, f"after {megabytes} MB, a request was refused for 40 s: {status}")
 verdict(False, "450 MB were accepted")

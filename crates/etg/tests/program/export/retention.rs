@@ -159,7 +159,7 @@ fn shares_that_retention_has_passed_say_how_much_they_can_have_lost() {
     world.end_streams();
     run.up.succeeds();
     let log = export(&world, &receiver, "http", "").succeeds().stderr();
-    let bound = sum_before(&log, " traces and late records are lost");
+    let bound = sum_before(&log, " traces and late records before this share");
     assert!(bound > 0 && bound == 2 * run.missing_at(&receiver), "{log}");
     let log = export(&world, &receiver, "http", "").succeeds().stderr();
     assert!(!log.contains("are lost") && log.contains("perhaps further traces"), "{log}");
