@@ -57,7 +57,7 @@ Each is one run on a busy machine.
 | IN6 | All 144 are whole |
 | IN12 | Whole after 86 s, and marked |
 | A Collector's request hangs for 30 s | Whole, and marked |
-| NR3, NI3 | The output waits 71 s and 37 s |
+| NR3, NI3 | The output waits 71 s and 37 s. In NR3 the page shows every trace within 8 s, where it took 71 s |
 | Pods that come and go, phones, long batches and a replay | No mark, and at most 7 s |
 | IN5, 900 | Still partial and marked, as a receiver's failure explains them |
 
