@@ -10,7 +10,8 @@
 //!
 //! 1. **The index of a block that no window has owned yet is never overwritten.** The new index is left out instead, since
 //!    windows own the oldest blocks first.
-//! 2. **The file is only a cache.** If it cannot be written or read, the block is read again from its stream.
+//! 2. **The file is only a cache.** If it cannot be written or read, or an index comes back changed, the block is read again from its stream.
+//! 3. **The file gives way to other users of its disk,** such as a log of requests. It is dropped while the disk is short of room.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -21,11 +22,14 @@ use std::time::Duration;
 use etg_core::{Block, WindowId};
 use etg_rpc::Throttle;
 use etg_source::CachedBlock;
+use twox_hash::XxHash3_64;
 
 use super::cache_key::{Key, Wanted};
 
 /// An index takes at least this much of the ring, which bounds the memory for the list of indexes.
 const PLACE_BYTES_MIN: u64 = 16 << 10;
+/// The file is kept only while its disk has so many times its full size free.
+const FREE_FACTOR: u64 = 4;
 /// About the memory that listing one index takes.
 const LISTED_BYTES: usize = 2 * size_of::<(Key, Place)>();
 
@@ -46,6 +50,7 @@ struct Place {
     listed_in: WindowId,
     start: u64,
     bytes: usize,
+    checksum: u64,
 }
 
 impl IndexFile {
@@ -70,10 +75,13 @@ impl IndexFile {
 
     /// Reads the index that was [found](Self::find) under `key`. After a failure, the file starts anew.
     pub fn read(&mut self, key: &Key) -> Option<CachedBlock> {
-        let Place { start, bytes, .. } = self.places[key];
+        let Place { start, bytes, checksum, .. } = self.places[key];
         let mut encoded = vec![0; bytes];
         let read = self.file.as_ref()?.read_exact_at(&mut encoded, start % self.bytes_max);
-        let cached = read.and_then(|()| postcard::from_bytes(&encoded).map_err(io::Error::other));
+        let cached = read.and_then(|()| match XxHash3_64::oneshot(&encoded) == checksum {
+            true => postcard::from_bytes(&encoded).map_err(io::Error::other),
+            false => Err(io::Error::other("an index has come back changed")),
+        });
         cached.inspect_err(|error| self.start_anew(error)).ok()
     }
 
@@ -89,7 +97,8 @@ impl IndexFile {
         let Some(start) = self.make_room(taken_bytes, unowned_from) else { return };
         match self.write_at(&encoded, start % self.bytes_max) {
             Ok(()) => {
-                let place = Place { block: cached.block, listed_in, start, bytes: encoded.len() };
+                let (bytes, checksum) = (encoded.len(), XxHash3_64::oneshot(&encoded));
+                let place = Place { block: cached.block, listed_in, start, bytes, checksum };
                 self.places.insert(key, place);
                 self.by_age.push_back(key);
                 self.end = start + taken_bytes;
@@ -125,7 +134,17 @@ impl IndexFile {
             Some(file) => file,
             None => self.file.insert(tempfile::tempfile()?),
         };
+        let disk = rustix::fs::fstatvfs(file)?;
+        if disk.f_bavail.saturating_mul(disk.f_frsize) / FREE_FACTOR < self.bytes_max {
+            return Err(io::Error::other("its disk is short of room"));
+        }
         file.write_all_at(bytes, offset)
+    }
+
+    /// Overwrites the byte at `offset`, as a bad sector would.
+    #[cfg(test)]
+    pub fn damage(&mut self, offset: u64) {
+        self.write_at(&[0xa5], offset).unwrap();
     }
 
     /// Gives the file's room back, as others may need a full disk more than a cache does.

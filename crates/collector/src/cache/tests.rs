@@ -177,3 +177,18 @@ async fn the_file_overwrites_only_blocks_that_are_owned() {
     cache.advance(WindowId(12), WindowId(12));
     assert_eq!((kept(&mut cache, &blocks), cache.bytes()), (Vec::new(), 0));
 }
+
+#[tokio::test]
+async fn a_damaged_index_counts_as_missing() {
+    let (blocks, mut cache) = (blocks(2).await, with_file(3));
+    blocks.iter().for_each(|it| cache.insert(WindowId(0), it.clone()));
+    cache.file.damage(0);
+    assert!(cache.get(wanted(&blocks[0].block, 0)).is_none());
+}
+
+#[tokio::test]
+async fn a_disk_without_ample_room_gets_no_file() {
+    let (blocks, mut cache) = (blocks(2).await, Cache::new(1, u64::MAX));
+    blocks.iter().for_each(|it| cache.insert(WindowId(0), it.clone()));
+    assert_eq!(kept(&mut cache, &blocks), [1]);
+}
