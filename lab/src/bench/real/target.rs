@@ -115,7 +115,7 @@ pub const SCENARIOS: &[Scenario] = &[
         |setup| {
             let target = target(setup, incident);
             target.fault = Some(Fault::ZoneLoss);
-            // A cluster that works a backlog off more slowly than traffic comes has waits of over 90 s.
+            // A cluster that works a backlog off more slowly than traffic comes has waits of 78 s or more.
             target.recovery =
                 Recovery { lasts: Duration::from_secs(90), wait_max: Duration::from_secs(70) };
             (setup.traffic.rate, setup.seconds) = (500_000, 90);
