@@ -1054,3 +1054,5 @@ None of these has had an independent reading yet.
 | `a_reading_that_hangs_renews_the_lease_…` | Stricter. A log that is kept apart no longer renews the lease unless it shows no newer revision |
 | `a_request_is_awaited_that_times_out_at_each_of_two_lost_receivers` | Restored with the fix of IN12 |
 | The expected failure of NQ4 | Stricter. It excuses only marked traces |
+| The unit tests of the collector's cache | Moved to `cache/tests.rs` and fitted to its new calls, with the same assertions |
+| The simulator's generated scenarios | Half of the cramped collectors have a file for indexes, and those with receivers release a wave in the smallest pieces. Its network has the real places for the planner's calls |

@@ -7,7 +7,7 @@
 
 **Cause.** The slowest request was acknowledged after 21 s, with `--failover 10s`. A Collector whose queue outlasts the failover gives late spans with the same 21 s ([D2](in3-queue-outlasts-its-fault.md)). That this trace was such a one is a guess. For the waits, see [a long incident](../long-incident.md#the-roofline).
 
-**Fix.** That of D2, for the late spans. The benchmark has not been run with it. None for the waits.
+**Fix.** That of D2, for the late spans. The benchmark has not been run with it. The waits [no longer grow without end](../collapse.md), and still miss their aim.
 
 **Cost.** None yet.
 
