@@ -11,12 +11,18 @@ exporters:
   otlp_http/etg:
     endpoint: http://etg.internal:4317
     timeout: 3s
+    # With TLS it would use HTTP/2, in which a timeout leaves the connection open.
+    force_attempt_http2: false
     retry_on_failure: &retries
       initial_interval: 200ms
       max_interval: 1s
       max_elapsed_time: 1h # The default of --sender-patience. Raise both together.
     sending_queue: &queue
       block_on_overflow: true
+      sizer: bytes
+      queue_size: 268435456
+      # A bucket takes about 0.3 s for each request, and only ten are in flight. Without batches, the queue would only grow.
+      batch: {sizer: items, min_size: 8192, max_size: 16384, flush_timeout: 200ms}
 
   otlp_grpc/etg:
     endpoint: etg.internal:4317

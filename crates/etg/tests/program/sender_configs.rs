@@ -11,6 +11,7 @@ use etg_harness::{
 };
 
 use crate::harness::{Node, Process, World, wait_for};
+use crate::receiver::TLS_FLAGS;
 use crate::receiver_faults::{acknowledged, start};
 use crate::up_receiving::{agent, assert_exactly_once, deliver, request};
 
@@ -85,16 +86,32 @@ fn nginx_fails_no_request_while_one_receiver_hangs() {
     assert_exactly_once(&world, &mut up, 4);
 }
 
-/// The balancer closes no connection here, as a Kubernetes Service does not.
 #[test]
 fn a_collector_leaves_a_receiver_that_hangs_by_itself_over_either_protocol() {
+    assert_collectors_leave_a_receiver_that_hangs(&World::new(0), "", COLLECTOR);
+}
+
+/// TLS lets the HTTP exporter choose HTTP/2, in which a timeout would close no connection.
+#[test]
+fn a_collector_leaves_a_receiver_that_hangs_with_tls_too() {
     let world = World::new(0);
-    let (mut up, receivers) = two_receivers(&world, "");
+    world.etg("certs tls").succeeds();
+    let authority = world.path("tls/ca.crt");
+    let tls = format!("tls: {{ca_file: {}, server_name_override: etg-node}}", authority.display());
+    let config = COLLECTOR
+        .replace("tls: {insecure: true}", &tls)
+        .replace("http://etg.internal:4317", &format!("https://etg.internal:4317\n    {tls}"));
+    assert_collectors_leave_a_receiver_that_hangs(&world, TLS_FLAGS, &config);
+}
+
+/// The balancer closes no connection here, as a Kubernetes Service does not.
+fn assert_collectors_leave_a_receiver_that_hangs(world: &World, flags: &str, config: &str) {
+    let (mut up, receivers) = two_receivers(world, flags);
     let passive = HAPROXY.replace("on-marked-down shutdown-sessions", "");
-    let (_haproxy, balancer) = haproxy(&world, &passive, &receivers);
+    let (_haproxy, balancer) = haproxy(world, &passive, &receivers);
     let collectors = ["otlp_http", "otlp_grpc"].map(|exporter| {
         let address = free_address().unwrap();
-        let config = COLLECTOR
+        let config = config
             .replace("127.0.0.1:4317", &free_address().unwrap())
             .replace("127.0.0.1:4318", &address)
             .replace("etg.internal:4317", &balancer)
@@ -111,5 +128,5 @@ fn a_collector_leaves_a_receiver_that_hangs_by_itself_over_either_protocol() {
     world.await_status("the first spans", |it| it["counts"]["spans"].as_u64() >= Some(100));
     receivers[0].signal(Signal::STOP);
     send(2);
-    assert_exactly_once(&world, &mut up, 2);
+    assert_exactly_once(world, &mut up, 2);
 }
