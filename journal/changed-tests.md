@@ -1056,3 +1056,9 @@ None of these has had an independent reading yet.
 | The expected failure of NQ4 | Stricter. It excuses only marked traces |
 | The unit tests of the collector's cache | Moved to `cache/tests.rs` and fitted to its new calls, with the same assertions |
 | The simulator's generated scenarios | Half of the cramped collectors have a file for indexes, and those with receivers release a wave in the smallest pieces. Its network has the real places for the planner's calls |
+
+
+## The status in a drain
+
+`requests_to_a_receiver_that_drains_are_timed_for_the_status` demanded the false warning of [a correct drain](moving-senders.md). Its two successors demand the same 11 s for a new connection
+in a drain, and for a request to a receiver that is not ready, and nothing for a request on an old connection in a drain.

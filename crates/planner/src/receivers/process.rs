@@ -90,7 +90,7 @@ pub struct Process {
     has_only_fallen_silent: bool,
     /// When a cut first found it draining or not ready, if it still is.
     unready_at: Option<LogicalTime>,
-    /// For at least so long after that, requests have still come to it. This is only shown.
+    /// For at least so long after that, senders have still come to it. This is only shown.
     pub used_millis: u64,
     /// What its newest report has told, until that is recorded.
     pub heard: Option<Heard>,
@@ -355,7 +355,7 @@ impl Process {
         }
     }
 
-    /// Brings [`Self::used_millis`] up to date.
+    /// Brings [`Self::used_millis`] up to date. A receiver that drains keeps its connections on purpose, so only new ones count there.
     fn time_late_requests(
         &mut self,
         last_report: Option<ReceiverReport>,
@@ -363,10 +363,12 @@ impl Process {
         times: CutTimes,
     ) {
         let requests = |it: ReceiverReport| (it.accepted_requests, it.refused_requests);
-        if let Some(since) =
-            self.unready_at.filter(|_| last_report.map(requests) != Some(requests(*report)))
-        {
-            self.used_millis = self.made_by.since(since);
+        let used_ago_millis = match report.is_draining {
+            true => Some(report.connected_ago_millis).filter(|&millis| millis > 0),
+            false => (last_report.map(requests) != Some(requests(*report))).then_some(0),
+        };
+        if let Some((since, ago_millis)) = self.unready_at.zip(used_ago_millis) {
+            self.used_millis = self.made_by.minus(ago_millis).since(since);
         }
         self.unready_at = self
             .unready_at

@@ -848,11 +848,26 @@ fn a_plan_with_only_outages_goes_on_waiting_for_a_lost_receiver() {
 }
 
 #[test]
-fn requests_to_a_receiver_that_drains_are_timed_for_the_status() {
+fn only_new_connections_to_a_receiver_that_drains_are_timed_for_the_status() {
+    for (connected_ago_millis, used_seconds) in [(0, 0), (1, 11)] {
+        let mut rig = Rig::new(2);
+        rig.report(0).is_draining = true;
+        rig.run(12_000);
+        rig.report(0).accepted_requests += 1;
+        rig.report(0).connected_ago_millis = connected_ago_millis;
+        rig.run(CUT_MILLIS);
+        rig.report(0).connected_ago_millis = 0;
+        rig.run(5_000);
+        assert_eq!(rig.receivers.progress(rig.senders)[0].used_for.as_secs(), used_seconds);
+    }
+}
+
+#[test]
+fn requests_to_a_receiver_that_is_not_ready_are_timed_for_the_status() {
     let mut rig = Rig::new(2);
-    rig.report(0).is_draining = true;
+    rig.report(0).state = ReceiverState::LogUnavailable;
     rig.run(12_000);
-    rig.report(0).accepted_requests += 1;
+    rig.report(0).refused_requests += 1;
     rig.run(5_000);
     assert_eq!(rig.receivers.progress(rig.senders)[0].used_for.as_secs(), 11);
 }
