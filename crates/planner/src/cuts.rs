@@ -243,6 +243,11 @@ impl Cuts {
         Duration::from_millis(over_at.unwrap_or_default().since(self.covered_until))
     }
 
+    /// Whether senders may still be trying a receiver that has failed or stopped.
+    pub fn awaits_failover(&self) -> bool {
+        self.outages.failover_millis(self.covered_until) > 0
+    }
+
     /// Whether the streams could not be read in the last outage. Receivers may have failed for that reason.
     pub fn is_source_outage(&self) -> bool {
         let is_last = |end: LogicalTime| self.outages.end() <= end.plus(FAILOVER_MILLIS);

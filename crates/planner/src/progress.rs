@@ -50,6 +50,8 @@ pub struct Progress {
     pub is_source_outage: bool,
     /// Whether the clock stands still, or soon will, because no receiver is accepting.
     pub awaits_receiver: bool,
+    /// Whether traces wait for senders that may still be trying a receiver which has failed or stopped.
+    pub awaits_failover: bool,
     /// What has become of the senders of failed receivers.
     pub senders: SendersProgress,
 }
@@ -118,6 +120,7 @@ impl Planner {
             outage_left: self.cuts.outage_left(self.setup.settings.bounds.reach.millis),
             is_source_outage: self.cuts.is_source_outage(),
             awaits_receiver: self.cuts.receivers.is_none_accepting(),
+            awaits_failover: self.cuts.awaits_failover(),
             senders: self.stored.as_ref().map(|it| self.senders_progress(it)).unwrap_or_default(),
         }
     }

@@ -211,7 +211,7 @@ pub fn absence_warning(progress: &Progress) -> Option<String> {
     if senders.leave_failed_receivers() {
         return Some(format!("Senders must go elsewhere: {}.", absent?));
     }
-    let counts = !senders.follows_drains() && !progress.awaits_receiver;
+    let counts = progress.awaits_failover && !senders.follows_drains() && !progress.awaits_receiver;
     let stopped = receivers.iter().find(|it| counts && it.state == ReceiverState::Stopped);
     let (problem, flag) = match absent {
         Some(problem) => (problem, "--failover TIME"),

@@ -331,6 +331,7 @@ mod tests {
             outage_left: Default::default(),
             is_source_outage: false,
             awaits_receiver: false,
+            awaits_failover: false,
             revision: 0,
             senders: Default::default(),
         }
@@ -369,8 +370,7 @@ mod tests {
         }
     }
 
-    #[test]
-    fn output_is_not_flowing_beside_a_receiver_whose_report_has_come_late() {
+    fn with_a_healthy_receiver() -> Progress {
         let mut progress = progress(Distance::millis(6_000), &[stream(1, 0, 0); 2], &[]);
         let report = ReceiverReport {
             id: 7,
@@ -409,6 +409,24 @@ mod tests {
             is_replaced: false,
             is_obsolete: false,
         });
+        progress
+    }
+
+    /// The planner decides what a stop costs. It costs nothing if another receiver has the same address, for one.
+    #[test]
+    fn a_stopped_receiver_gets_a_warning_only_while_its_senders_are_awaited() {
+        let mut progress = with_a_healthy_receiver();
+        progress.receivers[0].health = ReceiverHealth::Stopped;
+        for awaits_failover in [false, true] {
+            progress.awaits_failover = awaits_failover;
+            assert_eq!(crate::receivers::absence_warning(&progress).is_some(), awaits_failover);
+        }
+    }
+
+    #[test]
+    fn output_is_not_flowing_beside_a_receiver_whose_report_has_come_late() {
+        let mut progress = with_a_healthy_receiver();
+        let report = progress.receivers[0].report;
         assert_eq!(verdict(&progress, 1.0).condition, Condition::Flowing);
         progress.receivers[0].report =
             ReceiverReport { behind_millis: 9_000, queued_millis: 8_800, ..report };
