@@ -64,6 +64,7 @@ was doing other work too. Every answer was right.
 - [`etg up` with no flags](laptop.md): defaults that depend on `--store`, what it takes when idle, and first figures for the receiver's CPU.
 - [The log of requests](segment-log.md): numbered segments that are created only if absent, with floors in the names of empty objects.
 - [A log that carries its index](indexed-log.md): collectors fetch in two rounds, and idle connections are kept while memory allows.
+- [Moving thousands of senders](moving-senders.md): connections are retired at a steady rate, in a drain and behind a balancer.
 - [Idle gRPC connections, and the receiver's time](idle-connections.md): 15,000 fit because the library keeps none that is idle. Its CPU time has no large saving left.
 - [The status without its store](status-without-store.md): a verdict within 3 s, whatever the bucket does.
 - [Traces wait for their own senders](exposure.md): each record notes its connection, and the evidence goes through the log.

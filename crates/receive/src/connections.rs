@@ -144,6 +144,8 @@ struct Activity {
     turns: u32,
     is_evicted: bool,
     is_displaced: bool,
+    /// Whether its sender is asked to reconnect, for the [turnover](crate::turnover).
+    is_retired: bool,
 }
 
 impl Activity {
@@ -455,6 +457,7 @@ impl Connection {
             turns: 0,
             is_evicted: false,
             is_displaced: false,
+            is_retired: false,
         };
         let (evicted, uploaded_bytes, socket, trail, pace, unread_since) = Default::default();
         Self {
@@ -474,6 +477,16 @@ impl Connection {
     pub fn evict(&self) {
         self.activity.lock().unwrap().is_evicted = true;
         self.evicted.notify_one();
+    }
+
+    /// Has its sender asked to reconnect, once the requests that it has begun are answered.
+    pub fn retire(&self) {
+        self.activity.lock().unwrap().is_retired = true;
+    }
+
+    /// Whether it was [retired](Self::retire).
+    pub fn is_retired(&self) -> bool {
+        self.activity().is_retired
     }
 
     /// Returns when the connection has to close.

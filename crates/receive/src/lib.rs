@@ -6,7 +6,8 @@
 //!
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
 //!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet,
-//!    and `run_queue` and `unread` for those that others hold up. `turns` keeps handshakes from holding up the senders that are known.
+//!    and `run_queue` and `unread` for those that others hold up. `turns` keeps handshakes from holding up the senders that are known,
+//!    and `turnover` lets a load balancer spread the connections.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -59,6 +60,7 @@ mod settings;
 mod split;
 mod stragglers;
 mod tcp;
+mod turnover;
 mod turns;
 mod unread;
 mod uplink;

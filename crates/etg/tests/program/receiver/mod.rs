@@ -10,6 +10,7 @@ mod lifecycle;
 mod pressure;
 mod protocols;
 mod strangers;
+mod turnover;
 
 use std::io::Write;
 
