@@ -998,6 +998,7 @@ Each of the first three demanded what [the new rules](which-spans-to-await.md) s
 | The hold's `the_parent_of_an_entry_span_is_awaited_until_…` | It demanded that a parent within a process is never excused. It now demands that the verdict `Excused` does so, and `Usual` does not |
 | The hold's `sorted_clues_show_the_open_ends_that_outlines_do` and `awaited_either_way` | Ported to the new clues. The first compares one more sign, under two more verdicts |
 | The hold's `the_server_span_of_a_call_beneath_a_producer_is_no_consumer` | It still demands one group of consumers. It also demands the registry's answer to the call, which now has a signature |
+| The simulator's model of open ends, for every checker that asks what may be awaited | **Allows more.** A call that timed out may await a further attempt if all its server spans are short failures that end with it only by their clock. Six tests of seeds demanded that such a span ends the wait, which is the bug NV2. A short span that ends earlier still breaks the checkers, as in SD7 |
 | The planted bugs of learning and of open ends | Moved with their code |
 
 ## With version 15

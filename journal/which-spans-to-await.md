@@ -48,3 +48,32 @@ A failure to connect is recognised by words, which can be wrong in two ways. A c
 
 Marking every POST beneath a producer was not possible: a delivery by HTTP has the same spans as a call to a schema registry, and [NA4](bugs/na4-plain-worker-is-no-consumer.md) demands that it is unmarked. So such messages have two further signatures. One real consumer shows a registry, and ten traces without any show a worker. Until then the trace is marked.
 In a store's first seconds, those ten can come before the first slow consumer does. The traces in between are partial and unmarked.
+
+## Measured
+
+Three real captures were played in real time with `etg-lab replay` and the default settings, so each run begins with nothing learned. Each row is one run on an overloaded machine.
+For the third, the judge's JSON decoder needed a filter that adds an empty `descriptionKeys`.
+
+| Capture | Failing traces | Build | Partial at first output | Marked | Held to the limit | Wait p50 | Wait p95 |
+|---|---|---|---|---|---|---|---|
+| Trial shop | 1,871 | 436a3c48 | 0.64% | 179 | 0.53% | 6.3 s | 6.5 s |
+| | | First attempt | 0.43% | 179 | 0.53% | 6.3 s | **60.3 s** |
+| | | Now | 0.64% | 179 | 0.53% | 6.2 s | 6.4 s |
+| Demo | 1,258 | 436a3c48 | 1.59% | 735 | 27.4%, and 29.3% in another run | 6.4 s | 60.4 s |
+| | | Now | 1.19% | 736 | 29.7% | 6.5 s | 60.4 s |
+| Polyglot | 3,235 | 436a3c48 | 2.19% | 173 | 5.35% | 6.4 s | 60.1 s |
+| | | Now | 2.19% | 170 | 5.07% | 6.4 s | 57.2 s |
+
+So the captures gain little and lose nothing. The demo's holds did not fall as hoped, and what they wait for was not traced.
+
+**The first attempt held most of the shop's failing mails for a minute.** It let failing traces say how often a follow-up comes. Those overstate it, as the follow-up may be the very span that fails. The sample now decides that wherever it has met the signature, and the waits were gone.
+
+| Check | 436a3c48 | Now |
+|---|---|---|
+| A pod's spans are lost | 294 of 304 partial and unmarked | All 302 marked |
+| One of two real Collectors is paused for 90 s | 133 and 163 partial and unmarked | 1,028 partial, all marked |
+| A callee cannot be reached | 475 of 475 waited 60 s, marked | 480 waited 6 to 7 s, unmarked |
+| 12,000 pods | 50 of 50 waited 60.6 s, marked | 6.7 s, unmarked |
+| The case LE1, with nine shapes | All nine wrong | None |
+
+Giving up the wait has a price in the second row: traces from the pause's last half minute leave at once, although their spans would have come within the hold.

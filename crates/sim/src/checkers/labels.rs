@@ -57,10 +57,14 @@ impl Evidence<'_> {
 
 /// Whether `trace` has an open end if consumers link to the messages in `linked`, and no peer is named as silent.
 fn has_open_end(history: &History, trace: &Entry, linked: &[usize]) -> bool {
+    lacks_of(history, trace, linked).into_iter().any(Lack::is_awaited_at_first)
+}
+
+fn lacks_of(history: &History, trace: &Entry, linked: &[usize]) -> BTreeSet<Lack> {
     let unnamed = |span: &SdkSpan| SdkSpan { has_silent_peer: false, ..span.clone() };
     let spans = Vec::from_iter(history.spans.iter().map(unnamed));
     let present = BTreeSet::from_iter(trace.spans.iter().copied());
-    lacks(&spans, &present, linked).into_iter().any(Lack::is_awaited_at_first)
+    lacks(&spans, &present, linked)
 }
 
 fn complete_means_no_open_end(evidence: &Evidence) -> Result<(), String> {
@@ -73,7 +77,9 @@ fn complete_means_no_open_end(evidence: &Evidence) -> Result<(), String> {
 /// A link may have come too early or too late for the store to see it.
 fn an_open_end_is_stated_truthfully(evidence: &Evidence) -> Result<(), String> {
     evidence.each(State::OpenEnded, |history, trace, label| {
-        has_open_end(history, trace, &[]) && !label.absentees.is_empty()
+        (has_open_end(history, trace, &[])
+            || lacks_of(history, trace, &[]).contains(&Lack::FurtherAttempt))
+            && !label.absentees.is_empty()
     })
 }
 

@@ -99,7 +99,7 @@ impl Teaching {
     pub fn lessons_by(&self, time: Duration) -> Lessons {
         let is_learned = |(lack, times): &(&Lack, &Vec<Duration>)| {
             let needed = match lack {
-                Lack::Parent => return false,
+                Lack::Parent | Lack::FurtherAttempt => return false,
                 Lack::Callee | Lack::Consumer | Lack::Proxy | Lack::BehindProxy => EXCUSING_TRACES,
                 Lack::SharedParent | Lack::AnsweredCallee => SHARE_TRACES,
                 Lack::FurtherConsumer => 1,
@@ -124,7 +124,7 @@ impl Lessons {
     }
 
     pub fn may_await(&self, lack: Lack) -> bool {
-        lack.is_awaited_at_first() || self.0.contains(&lack)
+        lack.is_awaited_at_first() || lack == Lack::FurtherAttempt || self.0.contains(&lack)
     }
 }
 
