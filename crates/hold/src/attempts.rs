@@ -13,24 +13,12 @@
 //! Zipkin, beneath a proxy's server span, or behind a proxy that sends no span.
 
 use crate::outline::Outline;
+use crate::span::Reply;
 
 /// A call ends within this time of its last attempt, or within a tenth of its own length.
 const UNWINDING_NANOS: u64 = 10_000_000;
 /// A success that took less than a call's attempts divided by this is too quick to have missed the timeout of one attempt.
 const QUICK_DIVISOR: u64 = 10;
-
-/// How a span has ended, as far as that bears on a further attempt.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
-pub(crate) enum Reply {
-    /// It reports no failure, no exception and no redirection, and has a status if its protocol has one.
-    Success,
-    /// It blames the request, as with a 404, so that nobody would send that again.
-    Refusal,
-    /// Anything else, after which a caller may try again.
-    Failure,
-}
 
 impl Outline {
     /// If it [has timed out](Self::has_timed_out), until when its last attempt has lasted at least, on its own clock.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use etg_core::{Awaited, Signature};
 
-use crate::attempts::Reply;
 use crate::conventions::{Conventions, Outcome};
 
 /// A callee that is found unavailable only after this long has rather timed out at a proxy.
@@ -56,6 +55,19 @@ pub enum SpanKind {
     Producer,
     /// The handling of a message or a job.
     Consumer,
+}
+
+/// How a span has ended, as far as that bears on a further attempt.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub(crate) enum Reply {
+    /// It reports no failure, no exception and no redirection, and has a status if its protocol has one.
+    Success,
+    /// It blames the request, as with a 404, so that nobody would send that again.
+    Refusal,
+    /// Anything else, after which a caller may try again.
+    Failure,
 }
 
 /// What the rule needs to know about one span.
