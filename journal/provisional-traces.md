@@ -17,6 +17,8 @@ The reverse happens too: while they are away for 30 s, a firing alert of `stock`
 of the groups that those would be. The groups that have a group's failure among those are its relatives. Provisional traces count only where the sum of the group and its relatives has an incident.
 A held call that got a plain reply never counts, as its server span has ended and names the true cause. And while traces are held under a group's further failures, that time is no calm for it.
 
+**Result.** Delays of 20, 50 and 80 s fire nothing. With the last, 148 of 546 traces had outlasted the hold.
+
 **Cost.** The further failures are read from the 1st, 2nd, 4th and so on of a group's traces in each chunk. A look reads the counts a second time if any group has provisional traces.
 If a service both begins to answer 500 and loses its spans, the alert comes after the hold. A relative's traces count in full, whoever has called it, so a busy one can hide a caller's marked traces up to twice its own rate.
 

@@ -15,11 +15,12 @@ Exact figures need counts in the index. But a trace's cause is the site that is 
 
 **Design.** A trace's profile is the set of up to three sites on its critical path that take at least a quarter as long as the longest. It depends only on the trace. Each profile is a subgroup with counts and incidents of its own.
 A sample of 40 of an incident's traces, set against the usual times before it, names the site. The ledger stores that name, and treats all incidents of one site as one alert. An incident of all slow traces together
-fires only if profiles explain less than half of it. The binary search for a site's start and the ledger's list of further sites are gone.
+fires only if profiles explain less than half of it. A trace that is marked for a missing span has no profile, or delayed spans would make a surge at their caller. The binary search for a site's start and the ledger's list of further sites are gone.
 
 The label `group`, links and `groupKey` keep the one ID of all slow traces, so an alert that an earlier release has fired resolves under its key.
 
-**Result.** Two causes in turn, of 300 and 350 traces, are counted as 300 and 350. One with 2.5% of the slow traces has its incident.
+**Result.** Two causes in turn, of 300 and 350 traces, are counted as 300 and 350. One with 2.5% of the slow traces has its incident. Steady traffic with log-normal times in eight services, and 908 slow traces in 130 s, fired nothing.
+Two alerts of slowness and one of a failure, which 436a3c48 had fired, each resolved once and under its key after an upgrade in the middle of them.
 
 **Cost.** The indexer finds the critical path of each slow trace, and keeps the attributes of a sampled trace's calls until its row is made.
 

@@ -45,3 +45,28 @@ fn calls_that_await_their_usual_failure_fire_nothing_and_those_to_a_peer_that_ha
     let stock = list(&overview["groups"]).iter().find(|it| it["peer"] == "stock").unwrap();
     assert!(stock["traces"] == 80 && stock["surge"].is_null(), "{stock}");
 }
+
+#[test]
+fn slow_traces_that_are_output_without_their_slow_span_make_no_surge_at_its_caller() {
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 3s --keep-slower-than 600ms"));
+    let (query, began) = (Query::start(&world, ""), UNIX_EPOCH.elapsed().unwrap().as_secs() - 130);
+    for traces in [1..401, 401..481] {
+        let spans = traces.clone().flat_map(|trace| {
+            let start = (began + trace as u64 / 4) * 1_000_000_000;
+            let spans =
+                timeout(trace, "stock").into_iter().chain((trace <= 400).then(|| callee(trace)));
+            spans.map(move |it| Span {
+                start_time_unix_nano: start,
+                end_time_unix_nano: start + 900_000_000,
+                status: None,
+                ..it
+            })
+        });
+        send(&world, 0, &Vec::from_iter(spans));
+        let has_all = || query.get("/api/etg/status")["slow_traces"] == traces.end as u64 - 1;
+        wait_for("the slow traces", || has_all().then_some(()));
+    }
+    let surge = query.get("/api/etg/groups")["slow"]["surge"].take();
+    assert!(surge.is_null(), "{surge}");
+}

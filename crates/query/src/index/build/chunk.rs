@@ -180,7 +180,8 @@ impl<'a> ChunkBuilder<'a> {
         let times = (failed, output_millis);
         let (group, mut subgroup) = (self.count_in(group_of(trace, keeping), times), None);
         let may_lack_spans = kind == Kind::Arriving || !marks.doubts.is_empty();
-        if keeping.class == Class::Slow {
+        // A slow trace that lacks a span would seem to lose its time at that span's caller.
+        if keeping.class == Class::Slow && marks.missing.is_empty() {
             let profile = self.count_in(profile_of(trace), times);
             self.add_term(Fact::Group(profile));
             subgroup = Some(profile);
