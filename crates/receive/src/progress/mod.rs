@@ -4,7 +4,7 @@
 //! last three.
 //!
 //! - A sender is *steady* once it has delivered fresh spans for 8 s without a long pause. If its spans are always older or newer than
-//!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one.
+//!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one, also if the sender pauses.
 //! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
 //!   before. So long batches are never late, and neither are old spans among fresh ones.
 //! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
@@ -49,13 +49,15 @@ struct Sample {
     previous_at: i64,
 }
 
-/// Requests that have followed each other without a long pause, at about the same age.
+/// Requests that have followed each other at about the same age. At the usual age, a long pause ends the run.
 #[derive(Clone, Copy)]
 struct Run {
     since: i64,
     requests: u32,
     /// Whether that is the sender's usual age, or that of fresh spans if it has none yet.
     is_usual: bool,
+    /// A sender that pauses is not steady. It has few spans, so the age of the newest scatters over an SDK's whole interval.
+    has_paused: bool,
     first_age: i64,
     least_age: i64,
 }
@@ -133,15 +135,24 @@ impl Track {
         is_late.then_some(SenderFact::Late(sender, age))
     }
 
-    /// Adds the last request to the run, and returns whether that is long enough. Its age is then the usual one.
+    /// Adds the last request to the run, and returns whether the sender is steady. The age of a long run is the usual one.
     fn is_steady(&mut self, age: i64, is_usual: bool, now: i64) -> bool {
         let has_paused = now - self.recent[2].previous_at > PAUSE_MILLIS_MAX;
         let goes_on = |run: &Run| {
-            let stands_still = (age - run.first_age).abs() <= STANDSTILL_SPREAD_MILLIS;
-            !has_paused && run.is_usual == is_usual && (is_usual || stands_still)
+            let spread = if run.has_paused { LATE_MILLIS_MIN } else { STANDSTILL_SPREAD_MILLIS };
+            let stands_still = (age - run.first_age).abs() <= spread;
+            run.is_usual == is_usual && if is_usual { !has_paused } else { stands_still }
         };
-        let new = Run { since: now, requests: 0, is_usual, first_age: age, least_age: age };
-        let run = self.run.filter(goes_on).unwrap_or(new);
+        let new = Run {
+            since: now,
+            requests: 0,
+            is_usual,
+            has_paused: false,
+            first_age: age,
+            least_age: age,
+        };
+        let run = self.run.map(|it| Run { has_paused: it.has_paused || has_paused, ..it });
+        let run = run.filter(goes_on).unwrap_or(new);
         let run = Run {
             requests: run.requests.saturating_add(1),
             least_age: run.least_age.min(age),
@@ -149,11 +160,11 @@ impl Track {
         };
         self.run = Some(run);
         let millis_min = if is_usual { STEADY_MILLIS_MIN } else { STANDSTILL_MILLIS_MIN };
-        let is_steady = run.requests >= STEADY_REQUESTS_MIN && now - run.since >= millis_min;
-        if is_steady && (!is_usual || self.usual_age.is_none()) {
+        let has_lasted = run.requests >= STEADY_REQUESTS_MIN && now - run.since >= millis_min;
+        if has_lasted && (!is_usual || self.usual_age.is_none()) {
             self.usual_age = Some((run.least_age, now));
         }
-        is_steady
+        has_lasted && !run.has_paused
     }
 }
 

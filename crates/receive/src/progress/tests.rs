@@ -92,6 +92,14 @@ fn an_age_that_stays_the_same_for_a_minute_is_usual() {
 }
 
 #[test]
+fn a_slow_clock_of_a_sender_with_long_pauses_is_late_for_only_a_minute() {
+    let sparse = facts(8_000, |at| 20_000 + scattered(at, 5_000));
+    assert!(late(&sparse).last().is_some_and(|&it| it < 90), "{sparse:?}");
+    assert_eq!(steady(&sparse), [0; 0]);
+    assert_eq!(late(&facts(8_000, |at| at / 4)).last(), Some(&176), "its queue grows");
+}
+
+#[test]
 fn a_clock_that_is_set_back_makes_no_steady_sender_late() {
     let stepped = facts(100, |at| if at < 30_000 { 200 } else { 20_200 });
     assert_eq!(stepped[1], (32, SenderFact::Rewound(SENDER)));

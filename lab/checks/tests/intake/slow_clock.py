@@ -1,48 +1,31 @@
-"""The collector starts while its machine's wall clock is ten minutes behind, and the clock is set right 5 s later, as after a boot. Much
-later, a trace is output, and a span of it is delayed for over a lookback. It must be in a late record. Control: the clock is right
-throughout. This needs `cc`, for a library that shifts the clock."""
+"""No fault. One pod's clock is 20 s behind, and it has spans only now and then. Once that age has stood still for a minute, another
+service's traces must be out in time, and unmarked.
 
-import itertools
-import subprocess
+With `shared=1` a steady pod at another receiver has the same resource. Otherwise the pod itself was steady before its clock stood still.
+Control: its clock is right."""
+
 import time
 
-from cluster import Cluster, Exporter, names
-from harness import SCRATCH, SERVER, background, give_up, new_trace, option, request, say, span, until, verdict
+from clients import connect, judge_healthy_service
+from cluster import HUB, Cluster, Exporter
+from harness import background, new_trace, now, option, request, span
 
-lookback, wrong, library = option("lookback", 20), SCRATCH / "clock-is-wrong", SCRATCH / "clock.so"
-subprocess.run(
-    ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library],
-    check=True,
-    input=f"""
-#include <time.h>
-#include <unistd.h>
-#include <sys/syscall.h>
-int clock_gettime(clockid_t id, struct timespec *time) {{
-  int result = syscall(SYS_clock_gettime, id, time);
-  if (id == CLOCK_REALTIME && access("{wrong}", F_OK) == 0) time->tv_sec -= 600;
-  return result;
-}}""".encode(),
-)
-cluster = Cluster(1, settings=["--lookback", f"{lookback}s"], start=False)
-option("control", 0) or wrong.touch()
-cluster.collectors[0].inside += ["env", f"LD_PRELOAD={library}"]
-cluster.start(cluster.nodes)
-time.sleep(5)
-wrong.unlink(missing_ok=True)
-seen, sender, trace = cluster.follow(), Exporter([cluster.receivers[0].ip]), new_trace()
-background(
-    lambda it: [(it.post(request([span(new_trace())], "other")), time.sleep(0.2)) for _ in itertools.count()], Exporter(sender.addresses)
-)
-time.sleep(20)
-child = request([span(trace, parent=1, name="child")], "stock")
-sender.deliver(request([span(trace, id=1, name="root", kind=SERVER, error=True)], "front"))
-time.sleep(lookback + 50)
-sender.deliver(child) or give_up("refused")
-until(lambda: time.sleep(2) or names(cluster, "--late")[0], 40)
-(output, marks), (late, _) = names(cluster), names(cluster, "--late")
-found = output.get(trace.hex(), []) + late.get(trace.hex(), [])
-say(cluster.etg("show", trace.hex())[1].decode()[:700])
-verdict(
-    sorted(found) != ["child", "root"],
-    f"of two acknowledged spans, the trace and its late records have {found}. {marks.get(trace.hex(), 'It has no mark')}",
-)
+cluster = Cluster(2)
+
+
+def send(sender, seconds, every, behind):
+    began = now()
+    while now() < began + seconds:
+        sender.post(request([span(new_trace(), start=time.time() - behind)], "shop"))
+        time.sleep(every)
+
+
+steady, other = (Exporter([it.ip]) for it in cluster.receivers)
+behind = 0 if option("control", 0) else 20
+if option("shared", 0):
+    background(send, steady, 900, 0.5, 0)
+    background(send, other, 900, 8, behind)
+else:
+    background(lambda: (send(steady, 12, 0.5, 0), time.sleep(20), send(steady, 900, 8, behind)))
+time.sleep(option("after", 130))
+judge_healthy_service(cluster, connect(cluster.receivers[0], HUB), option("seconds", 48), limit=10)
