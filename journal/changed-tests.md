@@ -1063,3 +1063,6 @@ None of these has had an independent reading yet.
 
 `requests_to_a_receiver_that_drains_are_timed_for_the_status` demanded the false warning of [a correct drain](moving-senders.md). Its two successors demand the same 11 s for a new connection
 in a drain, and for a request to a receiver that is not ready, and nothing for a request on an old connection in a drain.
+
+An independent check read this replacement and those under "With the senders' progress", except the collector's cache and the generated scenarios. The latter are as strict or stricter.
+This one demands the opposite of the old test for an old connection in a drain. That is right, as a drain keeps those on purpose, and the value is only shown. The status now blames no balancer that keeps an old connection in use.

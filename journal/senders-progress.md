@@ -69,6 +69,23 @@ Of 320 fresh seeds, one failed, as it does on 436a3c48 (39073190024). Seeds seld
 - A forwarder whose own source falls behind by over 5.5 s delays all traces until its lag has stood still for a minute.
 - A Collector on HTTP makes the traces of a lost receiver's senders wait 42.5 s in place of 25 s, unless a failover is declared.
 
+## What an independent check found
+
+All of these were new, and each showed on the real program. The waits are those of another service's traces, in one run each.
+
+| Traffic | 436a3c48 | At first | Now |
+|---|---|---|---|
+| 500 steady SDKs lose 0.3% of their packets | 7 s | 33 s and more, 46 of 48 marked | 9 s, no mark |
+| 5,000 steady SDKs are cut off for 2.5 s | 10 s | Not out after 74 s | 16 s, no mark |
+| A sender with a slow clock and long pauses was steady, or shares its resource with a steady one | Not run | 12 s, without an end | 8 s after a minute |
+
+- **One lost probe was a silence**, and every connection is probed each second. Silences that began within 2 s were timed as one, so they soon passed the 5 s of a failure. And any trace was marked that was released while one was open.
+  Now each sender has its own start and length, one lost probe ends with its answer, and marks begin after 5 s. To note a silence only at the second probe was rejected on paper: the fact would come after the release of traces that a real cut affects.
+- **Senders that plans had no room to list counted as silent for good.** Plans now count them, and the leader remembers who they are.
+- **A pause restarted the minute after which an age is usual**, so a sender with pauses stayed late.
+
+One find stays open. A late sender holds traces for 3 s after each request, so one whose requests are further apart lets traces through. To wait for its usual gap would make the first minute of every slow clock cost its whole offset, and was not tried.
+
 ## Wrong guesses
 
 - The simulator seemed to follow senders, and all its old tests passed. It started the receivers' clock only in scenarios with queues, which the new tests showed by failing.
@@ -77,4 +94,4 @@ Of 320 fresh seeds, one failed, as it does on 436a3c48 (39073190024). Seeds seld
 
 ## Tests
 
-`cargo test -p etg-receive progress`, `cargo test -p etg-sim --test scripted progress::`, and `cargo test -p etg --test program one_sender::`.
+`cargo test -p etg-receive progress`, `cargo test -p etg-sim --test scripted progress::`, `cargo test -p etg-planner senders::`, `cargo test -p etg --test program one_sender::`, and the cases of 457.

@@ -7,9 +7,10 @@
 //! A fact is recorded when its block is indexed, which is before any later time counts towards a reach.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use etg_core::{BlockEntry, Notice, SenderFact, SenderId};
-use etg_senders::SilentSender;
+use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderFact, SenderId};
+use etg_senders::{Faults, LOST_PROBE_MILLIS_MAX, SilentSender};
 use etg_stream::LogicalTime;
 
 use super::cuts::Cuts;
@@ -34,10 +35,19 @@ struct Known {
     noted_at: LogicalTime,
 }
 
+/// A silent sender that plans only count.
+#[derive(Clone, Copy, Debug)]
+struct Unlisted {
+    resource: ResourceId,
+    /// The start of the silence that counts it.
+    silence_start: LogicalTime,
+}
+
 /// The senders that are steady, or were so lately.
 #[derive(Debug, Default)]
 pub struct SteadySenders {
     known: BTreeMap<SenderId, Known>,
+    unlisted: BTreeMap<ConnectionId, Unlisted>,
     /// When the planner or a receiver last had no room for a sender.
     overflowed_at: Option<LogicalTime>,
     pruned_at: LogicalTime,
@@ -96,19 +106,20 @@ impl SteadySenders {
                     let since = entered.start.minus(millis.into());
                     let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
                     if ids.iter().any(|it| self.was_steady(it, since)) {
-                        let (connection, resource) = (connection.0, resource.0);
-                        faults.record_silence(
-                            since,
-                            SilentSender { connection, resource, has_moved: false },
-                        );
+                        self.record_silence(connection, resource, since, faults);
                         has_changed = true;
                     }
                 }
                 SenderFact::Reachable(connection, millis) => {
                     has_changed |=
                         faults.record_reachable(connection.0, entered.end, millis.into());
+                    if let Some(it) = self.unlisted.remove(&connection) {
+                        faults.record_unlisted_heard(it.silence_start, entered.end, millis.into());
+                        has_changed = true;
+                    }
                 }
-                SenderFact::Unfollowed(millis) => {
+                // The receiver notes a silence again if it goes on.
+                SenderFact::Unfollowed(millis) if u64::from(millis) > LOST_PROBE_MILLIS_MAX => {
                     faults.record_unawaited(entered.clone(), millis.into());
                     has_changed = true;
                 }
@@ -119,12 +130,52 @@ impl SteadySenders {
                 _ => {}
             }
         }
-        let delivered = block.indexed.notices.iter().filter_map(|notice| match notice {
+        self.record_moves(&block.indexed.notices, entered, faults) || has_changed
+    }
+
+    fn record_silence(
+        &mut self,
+        connection: ConnectionId,
+        resource: ResourceId,
+        since: LogicalTime,
+        faults: &mut Faults,
+    ) {
+        let sender = SilentSender {
+            connection: connection.0,
+            resource: resource.0,
+            since,
+            has_moved: false,
+        };
+        if let Some(silence_start) = faults.record_silence(sender)
+            && self.unlisted.len() < REMEMBERED_MAX
+        {
+            self.unlisted.insert(connection, Unlisted { resource, silence_start });
+        }
+    }
+
+    /// Records the silent senders as moved whose resources have come with these `notices`. Returns whether there was any.
+    fn record_moves(
+        &mut self,
+        notices: &[Notice],
+        entered: &Range<LogicalTime>,
+        faults: &mut Faults,
+    ) -> bool {
+        let delivered = notices.iter().filter_map(|notice| match notice {
             Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(resource.0),
             _ => None,
         });
         let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(delivered));
-        faults.record_moves(entered, |it| delivered.contains(&it)) || has_changed
+        let mut has_any_moved = faults.record_moves(entered, |it| delivered.contains(&it));
+        let has_moved = |_: &ConnectionId, it: &mut Unlisted| {
+            it.silence_start.plus(etg_senders::LOSS_MILLIS_MIN) < entered.start
+                && delivered.contains(&it.resource.0)
+        };
+        for (_, it) in self.unlisted.extract_if(.., has_moved) {
+            let millis = entered.end.since(it.silence_start);
+            faults.record_unlisted_heard(it.silence_start, entered.end, millis);
+            has_any_moved = true;
+        }
+        has_any_moved
     }
 
     /// By how much the sender is late for which traces wait at `time`, if there is one.
@@ -153,6 +204,7 @@ impl SteadySenders {
             let is_full = self.known.len() >= REMEMBERED_MAX;
             let kept_millis = if is_full { STEADY_FOR_MILLIS } else { REMEMBERED_MILLIS };
             self.known.retain(|_, it| time.since(it.noted_at) <= kept_millis);
+            self.unlisted.retain(|_, it| time.since(it.silence_start) <= REMEMBERED_MILLIS);
             self.pruned_at = time;
         }
     }
@@ -163,4 +215,71 @@ fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
         Notice::Sender(fact) => Some(*fact),
         _ => None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_senders::{SenderModel, UnderWay};
+
+    use super::*;
+    use crate::exposing::tests::block_with;
+
+    const REACH_MILLIS: u64 = 6_000;
+
+    /// Makes the notice for the connection with this number.
+    type NoticeOf = fn(u32) -> Notice;
+
+    /// For how many milliseconds a trace waits that has entered at 100 s, and whether it is marked if it is released 2 s after that. Connections 0 to `count` are
+    /// steady, and each has the `notices` at their seconds.
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn fate(count: u32, notices: &[(u64, NoticeOf)]) -> (u64, bool) {
+        let mut senders = SteadySenders::default();
+        let mut cuts = Cuts::resume(None, std::time::Instant::now());
+        let steady =
+            |it| Notice::Sender(SenderFact::Steady(SenderId::Connection(ConnectionId(it)), 0));
+        for &(second, notice) in [(90, steady as NoticeOf)].iter().chain(notices) {
+            let mut block = block_with((second, 0, notice(0)));
+            block.indexed.notices = (0..count).map(notice).collect();
+            senders.add(&block, &mut cuts, REACH_MILLIS);
+        }
+        let outages = SenderModel::default().outages(&cuts.faults, REACH_MILLIS);
+        let entered = LogicalTime(100_000);
+        let deadline = outages.deadline(entered, REACH_MILLIS);
+        let trace = UnderWay {
+            during: entered..deadline.plus(2_000),
+            error_after: entered,
+            began_at_millis: None,
+            do_clocks_agree: true,
+        };
+        (deadline.since(entered), outages.may_have_lost(&trace))
+    }
+
+    fn silent(id: u32) -> Notice {
+        let (connection, resource) = (ConnectionId(id), ResourceId(id));
+        Notice::Sender(SenderFact::Silent { connection, resource, millis: 1_300 })
+    }
+
+    fn reachable<const MILLIS: u32>(id: u32) -> Notice {
+        Notice::Sender(SenderFact::Reachable(ConnectionId(id), MILLIS))
+    }
+
+    #[test]
+    fn a_lost_probe_delays_and_marks_nothing_once_the_next_is_answered() {
+        assert_eq!(fate(1, &[(107, silent), (108, reachable::<2_300>)]), (REACH_MILLIS, false));
+        assert_eq!(fate(1, &[(109, silent)]), (REACH_MILLIS, false), "it was due before");
+        assert_eq!(fate(1, &[(107, silent), (111, reachable::<3_300>)]), (14_300, false));
+        assert_eq!(fate(1, &[(107, silent), (111, reachable::<5_300>)]), (32_450, true));
+        let unfollowed = |_| Notice::Sender(SenderFact::Unfollowed(1_300));
+        assert_eq!(fate(1, &[(107, unfollowed)]), (REACH_MILLIS, false));
+        let unfollowed = |_| Notice::Sender(SenderFact::Unfollowed(3_300));
+        assert_eq!(fate(1, &[(107, unfollowed)]), (REACH_MILLIS, true));
+    }
+
+    #[test]
+    fn a_silence_of_more_senders_than_plans_list_ends_as_that_of_a_few_does() {
+        let moved = |id| Notice::Delivered(ResourceId(id));
+        for end in [(109, reachable::<3_300> as NoticeOf), (120, moved)] {
+            assert_eq!(fate(5_000, &[(107, silent), end]), fate(5, &[(107, silent), end]));
+        }
+    }
 }

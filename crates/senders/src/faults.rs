@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN};
 use super::losses::Loss;
 use super::outages::{OutageKind, Outages};
-use super::progress::{Silence, SilentSender};
+use super::progress::{LOST_PROBE_MILLIS_MAX, Silence, SilentSender};
 
 /// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
 const REFUSALS_MILLIS_MAX: u64 = 60_000;
@@ -398,8 +398,9 @@ impl Faults {
 
 /// The facts about senders' progress.
 impl Faults {
-    /// Records that a steady `sender` has been silent `since` then.
-    pub fn record_silence(&mut self, since: LogicalTime, sender: SilentSender) {
+    /// Records that a steady `sender` is silent. If there is no room to list it, this returns the start of the silence that counts it.
+    pub fn record_silence(&mut self, sender: SilentSender) -> Option<LogicalTime> {
+        let since = sender.since;
         let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
         let is_near =
             |start: LogicalTime| (start..start.plus(SILENCE_STEP_MILLIS)).contains(&since);
@@ -407,11 +408,21 @@ impl Faults {
             self.record(since..since, Cause::Silence(Silence::default()));
             self.explain_silences();
         }
-        let (_, silence) =
+        let (during, silence) =
             self.silences().find(|(during, _)| is_near(during.start)).expect("it was recorded");
-        match listed < SILENT_SENDERS_MAX {
-            true => silence.senders.push(sender),
-            false => silence.has_unlisted = true,
+        if listed < SILENT_SENDERS_MAX {
+            silence.senders.push(sender);
+            return None;
+        }
+        silence.unlisted += 1;
+        Some(during.start)
+    }
+
+    /// Records that one unlisted sender of the silence with this `start` is heard again at `time`, after so many real `millis`.
+    pub fn record_unlisted_heard(&mut self, start: LogicalTime, time: LogicalTime, millis: u64) {
+        if let Some((during, silence)) = self.silences().find(|(it, _)| it.start == start) {
+            silence.unlisted = silence.unlisted.saturating_sub(1);
+            (during.end, silence.millis) = (during.end.max(time), silence.millis.max(millis));
         }
     }
 
@@ -424,12 +435,17 @@ impl Faults {
             {
                 was_listed = true;
                 // A sender that has moved after a receiver's failure has long left that connection.
-                if !(sender.has_moved && silence.is_explained) {
+                let has_left = sender.has_moved && silence.is_explained;
+                if !has_left && millis > LOST_PROBE_MILLIS_MAX {
                     (during.end, silence.millis) =
                         (during.end.max(time), silence.millis.max(millis));
                 }
             }
         }
+        self.recent.retain(|it| match &it.cause {
+            Cause::Silence(silence) => silence.is_open() || silence.millis > 0,
+            _ => true,
+        });
         was_listed
     }
 
@@ -448,6 +464,7 @@ impl Faults {
                 {
                     (sender.has_moved, has_any_moved) = (true, true);
                     during.end = during.end.max(entered.end);
+                    silence.millis = silence.millis.max(entered.end.since(sender.since));
                 }
             }
         }

@@ -43,4 +43,7 @@ pub use faults::{Break, Cause, CutOff, Failure, Faults, How, Refusals, StreamsAw
 pub use losses::{Loss, UnderWay};
 pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};
-pub use progress::{FORGOTTEN_MILLIS, LEASE_MILLIS, NOTED_AGAIN_MILLIS, Silence, SilentSender};
+pub use progress::{
+    FORGOTTEN_MILLIS, LEASE_MILLIS, LOST_PROBE_MILLIS_MAX, NOTED_AGAIN_MILLIS, Silence,
+    SilentSender,
+};

@@ -5,6 +5,7 @@
 //! | The sender is | Traces wait | Traces are marked | The log is kept |
 //! |---|---|---|---|
 //! | Late | Until it has delivered the spans of their time, for at most the lease | If it is later than the lease | While it is late |
+//! | Silent for one lost probe | Until it is heard | No | No longer than usual |
 //! | Silent, and then heard | Until one backoff after that | Until then, if it was silent for 5 s | Until then |
 //! | Silent for good | For the lease, or a declared failover | For ten minutes | For the senders' patience |
 //!
@@ -29,6 +30,8 @@ use super::outages::{Outage, OutageKind, Outages};
 pub const LEASE_MILLIS: u64 = 120_000;
 /// A sender that has been silent for this long marks no further traces.
 pub const FORGOTTEN_MILLIS: u64 = 600_000;
+/// Probes are a second apart, so a silence shorter than this is a single lost packet. Among thousands of connections there is always one.
+pub const LOST_PROBE_MILLIS_MAX: u64 = 2_800;
 /// A sender's requests overtake each other by up to this much.
 const OVERTAKING_MILLIS: u64 = 1_000;
 /// A sender that stays late is noted again within this time.
@@ -39,9 +42,9 @@ pub const NOTED_AGAIN_MILLIS: u64 = 3_000;
 pub struct Silence {
     /// Those whose connections are still silent.
     pub senders: Vec<SilentSender>,
-    /// There were more than plans have room for. Those count as silent for good.
-    pub has_unlisted: bool,
-    /// The longest that one was silent in real time, of which the logical clock may have left some out.
+    /// So many more are still silent, for which plans have no room. After a change of leader they count as silent for good.
+    pub unlisted: u32,
+    /// The longest that any one was silent before it was heard again.
     pub millis: u64,
     /// It has begun with a receiver's failure.
     pub is_explained: bool,
@@ -54,6 +57,8 @@ pub struct SilentSender {
     pub connection: u32,
     /// The ID of a resource that it has delivered.
     pub resource: u32,
+    /// When it fell silent.
+    pub since: LogicalTime,
     /// That resource has come again. This ends the wait. But instances of a service can share a resource, so traces are marked
     /// for as long as the receiver goes on probing the connection, which is the lease.
     pub has_moved: bool,
@@ -62,7 +67,7 @@ pub struct SilentSender {
 impl Silence {
     /// Whether some sender has not been heard again.
     pub fn is_open(&self) -> bool {
-        self.has_unlisted || self.senders.iter().any(|it| !it.has_moved)
+        self.unlisted > 0 || self.senders.iter().any(|it| !it.has_moved)
     }
 
     /// Adds what follows from this silence to `outages`. It has lasted `during` this time.
@@ -73,11 +78,14 @@ impl Silence {
         failover_millis: Option<u64>,
         reach_millis: u64,
     ) {
-        let (since, millis) = (during.start, during.end.since(during.start).max(self.millis));
-        let may_have_failed = self.is_open() || millis >= LOSS_MILLIS_MIN;
+        // The first senders may only have lost a probe each.
+        let first_unheard = self.senders.iter().map(|it| it.since).min();
+        let has_only_unheard = during.is_empty() && self.unlisted == 0;
+        let since = first_unheard.filter(|_| has_only_unheard).unwrap_or(during.start);
+        let may_have_failed = self.is_open() || self.millis >= LOSS_MILLIS_MIN;
         let caught_up = during.end.plus(match may_have_failed {
-            true => Backoff::Sender.catch_up_millis(millis) + reach_millis,
-            false => Backoff::Tcp.catch_up_millis(millis),
+            true => Backoff::Sender.catch_up_millis(self.millis) + reach_millis,
+            false => Backoff::Tcp.catch_up_millis(self.millis),
         });
         let lease_end = since.plus(LEASE_MILLIS);
         if !self.is_explained {
@@ -92,7 +100,9 @@ impl Silence {
             false => caught_up.max(lease_end),
         };
         if may_have_failed {
-            outages.mark(since..at_risk_until(FORGOTTEN_MILLIS));
+            // A trace that is released in the first seconds was due before the silence, which may yet turn out to be brief.
+            let marked_from = if self.is_explained { since } else { since.plus(LOSS_MILLIS_MIN) };
+            outages.mark(marked_from..at_risk_until(FORGOTTEN_MILLIS));
             outages.keep_log(since..at_risk_until(outages.patience_millis()));
         }
     }

@@ -128,3 +128,15 @@ fn a_late_sender_is_awaited_until_it_has_delivered_the_spans_of_a_traces_time() 
     );
     assert_eq!(deadline(2 * START - 130_000, 300_000, 0), REACH_MILLIS, "it is beyond the lease");
 }
+
+/// The sender is 20 s late, and delivers every 5 s. The trace's span is still in its queue just before the next request.
+#[test]
+fn a_late_sender_is_awaited_between_requests_that_are_far_apart() {
+    let mut faults = Faults::default();
+    for now in (START..=START + 10_000).step_by(5_000) {
+        faults.record_lateness(LogicalTime(now)..LogicalTime(now), 20_000);
+    }
+    let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
+    let deadline = outages.deadline(LogicalTime(START), REACH_MILLIS);
+    assert!(deadline >= LogicalTime(START + 15_000), "it is released at {deadline:?}");
+}

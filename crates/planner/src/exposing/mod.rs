@@ -88,4 +88,4 @@ impl SenderEvidence {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

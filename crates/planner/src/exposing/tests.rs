@@ -44,7 +44,7 @@ fn step<'a>(
     }
 }
 
-fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
+pub(crate) fn block_with((second, slot, notice): (u64, u32, Notice)) -> BlockEntry {
     let (start, end, counts) = (Cursor::at(0), Cursor::at(1), Default::default());
     let block = Block { stream: StreamId(slot), start, end, counts, digest: 0 };
     let (errors, malformed, indexed_by, indexed_at_millis, ended_millis) = Default::default();
