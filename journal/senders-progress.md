@@ -77,12 +77,15 @@ All of these were new, and each showed on the real program. The waits are those 
 |---|---|---|---|
 | 500 steady SDKs lose 0.3% of their packets | 7 s | 33 s and more, 46 of 48 marked | 9 s, no mark |
 | 5,000 steady SDKs are cut off for 2.5 s | 10 s | Not out after 74 s | 16 s, no mark |
-| A sender with a slow clock and long pauses was steady, or shares its resource with a steady one | Not run | 12 s, without an end | 8 s after a minute |
+| A sender with a slow clock and long pauses was steady, or shares its resource with a steady one | 8 s, if it was steady | 12 s, without an end | 8 s after a minute |
 
 - **One lost probe was a silence**, and every connection is probed each second. Silences that began within 2 s were timed as one, so they soon passed the 5 s of a failure. And any trace was marked that was released while one was open.
   Now each sender has its own start and length, one lost probe ends with its answer, and marks begin after 5 s. To note a silence only at the second probe was rejected on paper: the fact would come after the release of traces that a real cut affects.
 - **Senders that plans had no room to list counted as silent for good.** Plans now count them, and the leader remembers who they are.
 - **A pause restarted the minute after which an age is usual**, so a sender with pauses stayed late.
+
+One steady SDK that vanishes without closing its connection costs what the design says. The other service's traces waited up to 125 s and 147 of 150 were marked, where 436a3c48 had 8 s and no mark.
+With 9,000 senders, plans and parts are 15% larger than there. 400 fresh seeds passed.
 
 One find stays open. A late sender holds traces for 3 s after each request, so one whose requests are further apart lets traces through. To wait for its usual gap would make the first minute of every slow clock cost its whole offset, and was not tried.
 

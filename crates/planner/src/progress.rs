@@ -127,9 +127,8 @@ impl Planner {
 
     fn senders_progress(&self, newest: &Plan) -> SendersProgress {
         let now = self.cuts.indexed_until.logical;
-        let silent_since = self.cuts.faults.silent_since(now.minus(etg_senders::FORGOTTEN_MILLIS));
         SendersProgress {
-            silent_for: silent_since.map(|it| Duration::from_millis(now.since(it))),
+            silent_for: self.cuts.faults.silent_millis(now).map(Duration::from_millis),
             late_by: self.steady_senders.late_millis(now).map(Duration::from_millis),
             ..self.deliveries.progress(newest)
         }

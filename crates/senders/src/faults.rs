@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN};
 use super::losses::Loss;
 use super::outages::{OutageKind, Outages};
-use super::progress::{LOST_PROBE_MILLIS_MAX, Silence, SilentSender};
+use super::progress::{FORGOTTEN_MILLIS, LOST_PROBE_MILLIS_MAX, Silence, SilentSender};
 
 /// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
 const REFUSALS_MILLIS_MAX: u64 = 60_000;
@@ -471,10 +471,12 @@ impl Faults {
         has_any_moved
     }
 
-    /// When the oldest silence began whose senders are unheard and that no failure explains, if there is one that began `after` then.
-    pub fn silent_since(&self, after: LogicalTime) -> Option<LogicalTime> {
+    /// How long the oldest silence has lasted by `now` whose senders are unheard, that marks traces, and that no failure explains.
+    pub fn silent_millis(&self, now: LogicalTime) -> Option<u64> {
         let is_unheard = |it: &&Fault| matches!(&it.cause, Cause::Silence(it) if it.is_open() && !it.is_explained);
-        self.recent.iter().filter(is_unheard).map(|it| it.during.start).find(|&it| after <= it)
+        let mut lengths =
+            self.recent.iter().filter(is_unheard).map(|it| now.since(it.during.start));
+        lengths.find(|it| (LOSS_MILLIS_MIN..=FORGOTTEN_MILLIS).contains(it))
     }
 
     /// Records that a steady sender has delivered spans within `entered` that are so many `millis` older than usual.

@@ -1,6 +1,6 @@
 //! Holds the model against every schedule of retries that a Collector can have, if each try hangs or fails at once.
 
-use etg_senders::{Break, Cause, Failure, Faults, How, SenderModel};
+use etg_senders::{Break, Cause, Failure, Faults, How, SenderModel, SilentSender};
 use etg_stream::{LogicalTime, Moment, StreamId};
 
 /// Every fault begins at this time.
@@ -139,4 +139,12 @@ fn a_late_sender_is_awaited_between_requests_that_are_far_apart() {
     let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
     let deadline = outages.deadline(LogicalTime(START), REACH_MILLIS);
     assert!(deadline >= LogicalTime(START + 15_000), "it is released at {deadline:?}");
+}
+
+#[test]
+fn the_status_names_a_silence_only_while_it_marks_traces() {
+    let (mut faults, since) = (Faults::default(), LogicalTime(START));
+    faults.record_silence(SilentSender { connection: 1, resource: 1, since, has_moved: false });
+    let shown = [3_000, 30_000, 700_000].map(|millis| faults.silent_millis(since.plus(millis)));
+    assert_eq!(shown, [None, Some(30_000), None]);
 }
