@@ -23,8 +23,9 @@ static CONNECTING: LazyLock<Regex> = LazyLock::new(|| {
         // Go and gRPC.
         r"\bdial (tcp|udp|unix)|while dialing|waiting.for.(connection|(new )?lb )|balancer error|no connection established",
         // Java, Python, Node.js, Ruby, Rust and curl.
-        r"connect[ _]?(timeout|timed out|exception|etimedout)|(failed to|cannot|unable to|could not|couldn't) connect",
-        r"(httpx|httpcore)\.connecterror|(newconnection|clientconnector\w*|connectiontimeout|tcp connect )error",
+        r"connect[ _]?(timeout|timed out|etimedout)|(failed to|cannot|unable to|could not|couldn't) connect",
+        r"(httpx|httpcore)\.connecterror|(newconnection|clientconnector\w*|\bconnectiontimeout|tcp connect )error",
+        r"(java\.net\.|annotated|httphost)connectexception|(connection|resolving) timed out after \d+ milliseconds",
         r"failed to (establish a new|open tcp) connection|connection attempts? (failed|timed out)|connection timeout to host|opentimeout",
         r"dnsnameresolver|pool(acquire)?timeout|connectionrequesttimeout",
         // TLS.
@@ -43,6 +44,8 @@ static UNREACHABLE: LazyLock<Regex> = LazyLock::new(|| {
         r"no ?route ?to ?host|(host|network)( is)? ?unreachable|\be(host|net)unreach",
         r"unknownhost|unresolvedaddress|no such host|\benotfound|eai_again|getaddrinfo|gaierror",
         r"name or service not known|name[ _]?resolution|(not|to) resolve host",
+        // Guzzle and Connect also report a timeout of the whole request by this type.
+        r"(^|[ \\]|connectrpc\.)connectexception",
     ])
 });
 
@@ -50,7 +53,8 @@ static UNREACHABLE: LazyLock<Regex> = LazyLock::new(|| {
 static CONNECTED: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&[
         r"\b(read|write) (tcp|e[a-z]+unreach|etimedout)|(read|write|response|headers|body)[ _]?(timeout|timed out)",
-        r"socket hang up|connection reset|econnreset|broken pipe",
+        r"socket hang up|connection reset|econnreset|broken pipe|empty reply|bytes received",
+        r"\brequest timed out|timeout of \d+ms exceeded|awaiting response headers",
     ])
 });
 
@@ -172,6 +176,10 @@ mod tests {
             "tls: failed to verify certificate: x509: certificate has expired",
             "failed to connect to all addresses; last error: connection attempt timed out before receiving SETTINGS frame",
             "Net::OpenTimeout|execution expired",
+            r"GuzzleHttp\Exception\ConnectException|cURL error 28: Connection timed out after 2001 milliseconds",
+            "Resolving timed out after 2000 milliseconds",
+            "aiohttp.client_exceptions.ConnectionTimeoutError",
+            "ConnectException",
             "upstream connect error or disconnect/reset before headers. reset reason: connection timeout",
         ] {
             assert!(read(texts).never_connected(), "{texts}");
@@ -189,6 +197,14 @@ mod tests {
             "Get http://stock/?connect_timeout=2: timeout",
             "upstream connect error or disconnect/reset before headers. reset reason: connection termination",
             "ConnectTimeout|ReadTimeout",
+            r"GuzzleHttp\Exception\ConnectException|cURL error 28: Operation timed out after 2001 milliseconds with 0 bytes received",
+            r"GuzzleHttp\Exception\ConnectException|cURL error 52: Empty reply from server",
+            "com.connectrpc.ConnectException|timeout",
+            "APIConnectionTimeoutError",
+            "DisconnectException",
+            "HttpTimeoutException|request timed out|HttpConnectTimeoutException|HTTP connect timed out",
+            "timeout of 2000ms exceeded|connect ETIMEDOUT 10.0.0.5:80",
+            "net/http: timeout awaiting response headers; dial tcp 10.0.0.5:80: i/o timeout",
             "TimeoutError|connect ECONNREFUSED 10.0.0.5:80",
             "dial tcp 10.0.0.5:80: i/o timeout; context deadline exceeded",
             "context deadline exceeded (last error: connection refused)",
