@@ -86,9 +86,8 @@ impl Learner {
             let history = self.signatures.entry(signature).or_default();
             history.add(signature.awaited(), tally, now);
             let verdict = history.judge(signature.awaited(), now);
-            let ends_wait =
-                |it: Option<Verdict>| it.is_some_and(|it| it.excuses() || it == Verdict::Lossy);
-            let must_wait = self.is_put_off && ends_wait(verdict) && !ends_wait(history.verdict);
+            let must_wait =
+                self.is_put_off && shortens_wait(signature.awaited(), history.verdict, verdict);
             let verdict = if must_wait { history.verdict } else { verdict };
             let [known, answers] =
                 [history.verdict, verdict].map(|it| it.map_or(0, Verdict::answers));
@@ -208,4 +207,15 @@ impl Learner {
             self.new_answers.clear();
         }
     }
+}
+
+/// Whether some trace would wait less for this kind of span by the `new` verdict than by the `old` one.
+fn shortens_wait(awaited: Awaited, old: Option<Verdict>, new: Option<Verdict>) -> bool {
+    let patience = |verdict| match verdict {
+        Some(it) if Verdict::excuses(it) => 0,
+        Some(Verdict::Usual | Verdict::Slow) if awaited.may_be_implied() => 2,
+        Some(Verdict::Answered(most)) if awaited == Awaited::Consumer => most,
+        _ => 1,
+    };
+    patience(new) < patience(old)
 }

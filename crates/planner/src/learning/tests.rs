@@ -253,6 +253,19 @@ fn no_wait_is_given_up_while_learning_is_put_off() {
 }
 
 #[test]
+fn a_slow_span_is_still_awaited_while_learning_is_put_off() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let mut often = Lessons::new(awaited);
+        often.sample(100, 40, 0);
+        assert_eq!(often.come_late(), Some(Verdict::Slow));
+        (often.now, often.learner.is_put_off) = (often.now.plus(600_000), true);
+        assert_eq!(often.lack(10), Some(Verdict::Slow));
+        often.learner.is_put_off = false;
+        assert_eq!(often.lack(1), Some(Verdict::Answered(1)));
+    }
+}
+
+#[test]
 fn sampled_traces_that_have_failed_since_do_not_count_against_a_span() {
     let mut peer = Lessons::new(Awaited::Callee);
     assert_eq!(peer.sample(40, 20, 0), Some(Verdict::Answered(1)));
