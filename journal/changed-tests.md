@@ -1001,6 +1001,13 @@ Each of the first three demanded what [the new rules](which-spans-to-await.md) s
 | The simulator's model of open ends, for every checker that asks what may be awaited | **Allows more.** A call that timed out may await a further attempt if all its server spans are short failures that end with it only by their clock. Six tests of seeds demanded that such a span ends the wait, which is the bug NV2. A short span that ends earlier still breaks the checkers, as in SD7 |
 | The planted bugs of learning and of open ends | Moved with their code |
 
+An independent check read these changes. The scripts, the hold's tests and the ported clues are as strict as before. Two checkers allow more, and both follow from rules that were wanted:
+
+- `not_awaited` is accepted on a trace that really lacks the server span, on the terms on which `hold_expired` was. The checker does not demand that ten waits were in vain first, so seeds would miss a wait that is given up too early. The planner's unit tests demand the ten, and two scripts demand the first waits.
+- A further attempt may be awaited only after short failures that end with their call. The old demand was the bug NV2. The model does not demand that wait, which only the hold's tests and the case NV2 do.
+
+NA7, NA8 and SD7 moved to the limits without a second case. Their traces are whole, and their expected failures already name the needless mark.
+
 ## With version 15
 
 A [version no longer covers rules](versions-cover-formats.md), and there is no rollback.

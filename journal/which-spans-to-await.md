@@ -77,3 +77,17 @@ So the captures gain little and lose nothing. The demo's holds did not fall as h
 | The case LE1, with nine shapes | All nine wrong | None |
 
 Giving up the wait has a price in the second row: traces from the pause's last half minute leave at once, although their spans would have come within the hold.
+
+## An independent check
+
+It sent other libraries' spans to both programs, 16 failing traces of each shape, with a hold of 25 s.
+
+| Shape | 436a3c48 | With the new rules | What was done |
+|---|---|---|---|
+| A read timeout as Guzzle's or Connect's `ConnectException`, or as `APIConnectionTimeoutError`. Or "request timed out" and then a timeout while connecting | Whole | **Partial and unmarked** | A bare `ConnectException` now gives way to any word of a timeout, and more words show that a request was sent |
+| curl's timeouts while resolving and connecting | Held and marked | The same | They count as failures to connect |
+| A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | Names that have a digit lose their IDs |
+| A server without spans, in the network and on the port of pods that the same code calls by address | Unmarked | Marked | It is in the limits. A pod that loses its spans from its start looks the same |
+| A usual peer's 503 whose span is lost | Partial and unmarked | The same | It is in the limits. A mark would also fall on every answer of a load balancer |
+
+While learning was put off, a slow span's verdict could still end. No verdict that shortens a wait is now adopted then.
