@@ -107,7 +107,9 @@ impl SpilledIndex {
             read(number, block)?;
         }
         encoded.append(&mut found);
-        Ok(Some(FileIndex::decode(&encoded).ok_or(io::ErrorKind::InvalidData)?))
+        let part = FileIndex::decode(&encoded).ok_or(io::ErrorKind::InvalidData)?;
+        // A key can share its fingerprint with the file's first, and still lie before all pages.
+        Ok(Some(part).filter(|part| !part.find(keys).is_empty()))
     }
 }
 
@@ -124,6 +126,14 @@ mod tests {
 
     use super::*;
     use crate::SortedFileWriter;
+
+    #[test]
+    fn a_key_before_the_first_is_not_found_by_its_fingerprint() {
+        let mut writer = SortedFileWriter::default();
+        writer.value_of(TraceKey(35 << 31)).push(0);
+        let spilled = SpilledIndexes::default().add(&writer.finish().1).unwrap();
+        assert!(spilled.part_for(&[TraceKey(34 << 31)]).unwrap().is_none());
+    }
 
     proptest! {
         #[test]
