@@ -91,3 +91,9 @@ It sent other libraries' spans to both programs, 16 failing traces of each shape
 | A usual peer's 503 whose span is lost | Partial and unmarked | The same | It is in the limits. A mark would also fall on every answer of a load balancer |
 
 While learning was put off, a slow span's verdict could still end. No verdict that shortens a wait is now adopted then.
+
+## Names with IDs
+
+[A patch](names-without-ids.patch) leaves IDs out of the names of spans within a process. It was taken back, since 28 tests of the simulator failed with it, by waits and by marks.
+The simulator names each span by its whole line, so no two had been alike. That also means that **no seed exercises what is learned about follow-ups and local parents**.
+Whether those failures are the checkers' ignorance of the new verdicts, or waits that real traffic would have too, is not traced. Give the simulator shared names first.
