@@ -86,7 +86,7 @@ It sent other libraries' spans to both programs, 16 failing traces of each shape
 |---|---|---|---|
 | A read timeout as Guzzle's or Connect's `ConnectException`, or as `APIConnectionTimeoutError`. Or "request timed out" and then a timeout while connecting | Whole | **Partial and unmarked** | A bare `ConnectException` now gives way to any word of a timeout, and more words show that a request was sent |
 | curl's timeouts while resolving and connecting | Held and marked | The same | They count as failures to connect |
-| A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | Names that have a digit lose their IDs |
+| A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | [An attempt was taken back](#names-with-ids) |
 | A server without spans, in the network and on the port of pods that the same code calls by address | Unmarked | Marked | It is in the limits. A pod that loses its spans from its start looks the same |
 | A usual peer's 503 whose span is lost | Partial and unmarked | The same | It is in the limits. A mark would also fall on every answer of a load balancer |
 
