@@ -47,6 +47,26 @@ These are three pairs of runs of 36 s at 1M spans/s, with the same seed in each 
 **Collectors take a third more CPU in an incident.** Threads are the likely cause: with one, they took 2,092 ns against 2,631. The threads share one heap, which is the first thing to try.
 The file's own cost was not measured. It takes about 20 bytes a span, also in calm traffic, and is written under the cache's lock, so a slow disk stalls the collector.
 
+## Small plans made small collectors fetch a backlog again
+
+CI's backlog of four million spans in Kafka was fetched 3.72 and 5.36 times. The limit is 3, and 436a3c48 gave about 2.2. A build with switches found the cause.
+
+| Build | Times fetched, in each run |
+|---|---|
+| With small plans | 3.36, 3.45 |
+| The same, and windows take turns again | 2.75 |
+| The same, and no index is spared in eviction | 2.95 |
+| With large plans | 2.17, 2.17 |
+| With large plans and turns | 2.17 |
+| **With small plans only where the collectors keep four blocks of every stream** | 2.21, 2.22, 2.18 |
+
+Two collectors of 64MiB keep the bytes of 118,000 spans, and a block has 28,000. So each small plan listed one block of one stream, and three such windows were open at once.
+A window also pulls its traces' spans from the other stream, and a collector has room for only two blocks. That these blocks were then fetched again is inferred from the plans, and was not counted by block.
+Threads and the file for indexes are not in use with this budget and format.
+
+The last row is the fix. It ran three times at once, and the backlog of 1.5 million spans gave 2.21. Collectors with room for few blocks have large plans again, and so only one open window in a backlog.
+`target-zone-catches-up` was not run again with the fix.
+
 ## What is left
 
 - **The wait for senders.** Without prolonging, it ended 43 s after the fault, as time stayed unconfirmed for up to 9 s. With it, one run waited until the traffic ended. The wave's first piece then took 3 s, and all 20 took 15 s.

@@ -101,6 +101,12 @@ impl History {
         Position(self.totals.positions)
     }
 
+    /// About how many spans the newest block has, or 0 if no block is remembered.
+    pub fn newest_block_spans(&self) -> u64 {
+        let newest = self.summaries.back();
+        newest.map_or(0, |it| (it.totals.end.spans - it.totals.start.spans) / it.blocks as u64)
+    }
+
     /// Whether some window has yet to own a position of this stream.
     pub fn has_more(&self) -> bool {
         !self.cursor.has_ended() || self.owned_until < self.end()
