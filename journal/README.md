@@ -103,6 +103,7 @@ was doing other work too. Every answer was right.
 
 - [A version covers formats, and no rules](versions-cover-formats.md): why the rules of older versions went, and how a cluster is swapped.
 - [What the fixes of version 14 cost](cost-of-version-14.md): no CPU, but the longest wait with OTLP has passed 10 s.
+- [What the fixes of version 15 cost](cost-of-version-15.md)
 - [Simulation and fuzzing](simulation.md): the real nodes from a seed, on tokio's paused clock.
 - [Fresh seeds](fresh-seeds.md): each sweep of all kinds and twists, and what it found.
 - [Undoing the fixes](undoing-the-fixes.md): each fix of lost data was switched off, and its test had to fail.

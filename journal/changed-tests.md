@@ -1073,3 +1073,12 @@ in a drain, and for a request to a receiver that is not ready, and nothing for a
 
 An independent check read this replacement and those under "With the senders' progress", except the collector's cache and the generated scenarios. The latter are as strict or stricter.
 This one demands the opposite of the old test for an old connection in a drain. That is right, as a drain keeps those on purpose, and the value is only shown. The status now blames no balancer that keeps an old connection in use.
+
+## An independent check of `target-zone-catches-up`
+
+This was judged by reading the changes to `lab/src/bench` from 436a3c48 to 5266419f.
+
+- **No scenario of 436a3c48 demands less.** All keep 35 s for 60 s after a loss, and the `target-*` scenarios keep one takeover for each assembler. They now also fail if their traffic is generated late.
+- **The new scenario was eased after it had failed**, by dropping the limit on takeovers. Nothing as strict took its place, and the limit was not shown to be wrong. It should come back, as an expected failure if need be. `target-zone-lost` still has it.
+- **It does not show that a cluster catches up.** Its 90 s of recovery cover all traffic after the fault, so no wait has to fall, and every trace may be marked. It demands a right answer and waits of at most 70 s, a limit that lies between the measured 52 and 78 s.
+- The exemption applies to any scenario whose recovery differs from the target's, so a later one would lose the limit unnoticed.
