@@ -987,6 +987,17 @@ It also tried to refute the arguments that no fix is possible. It accepted those
 | `hold`'s sentence for `undecodable_span` | It has the new words, which also cover a span that was cut short |
 | `copy_lag`'s and `records`' unit tests | They set a new field, and run for one more delimiter. The assertions are the same |
 
+An independent check read these changes.
+
+- The digest is stricter, and the last two rows are as strict as before.
+- The reference's rules have code of their own for the manual's new sentence. They do not call the product's.
+- The reference finds the end of a JSON request with `serde_json`, and not by the product's nesting and keys. It now demands more requests.
+- It demands the other spans of a giant's record, which is stricter. But any unknown span passes for the giant itself, and its mark is not demanded. `etg verify` says how many
+  traces it has checked so, and only `giant_spans` checks the cut and the mark. The limits of 8 MiB and a million spans are the product's, as the manual states them.
+
+It also found that the refusal of a `*` after a plain character takes correct rules for wrong ones. 436a3c48 accepts `x=~0*5[0-9][0-9]`, which matches `503`.
+The advice is now `x=~0.*5[0-9][0-9]`, which does not. Advice that keeps the pattern as written for one of its alternatives would miss nothing. That was not tried, and there is no test.
+
 ## With the new rules on which spans to await
 
 Each of the first three demanded what [the new rules](which-spans-to-await.md) set out to change.
