@@ -35,4 +35,4 @@ The default head start assumes that a core generates 120,000 spans a second (`SP
 
 The lab of 436a3c48 was as late, but went on with old timestamps. So its figures for `target-sale` would not be accepted today.
 
-The runs should have had a longer `--head-start`. They were not repeated. The lab does not check for late traffic if that flag is given.
+The default now assumes 50,000, which by those figures is enough, but was not run. The runs should have had a longer `--head-start`. They were not repeated. The lab does not check for late traffic if that flag is given.

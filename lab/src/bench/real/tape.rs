@@ -27,7 +27,7 @@ const STEP: Duration = Duration::from_millis(50);
 /// A step may have only a few large batches, so several are compressed at once.
 const STEPS_COMPRESSING: usize = 6;
 /// What one core generates and compresses in a second, with a margin for a busy machine.
-const SPANS_PER_CORE_SECOND: u64 = 120_000;
+const SPANS_PER_CORE_SECOND: u64 = 50_000;
 
 /// The requests of each step, in the order in which they are due.
 pub type Tape = Receiver<Vec<Request>>;
