@@ -43,7 +43,7 @@ pub struct Target {
 }
 
 /// The time after receivers are lost in which traces may be marked, and may wait for senders to time out and retry.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug)]
 pub struct Recovery {
     pub lasts: Duration,
     pub wait_max: Duration,

@@ -136,9 +136,7 @@ impl Summary {
         }
         let assemblers =
             self.roles.iter().find(|it| it.name == ASSEMBLER).map_or(0, |it| it.processes);
-        let only_catches_up =
-            demands.target.is_some_and(|it| it.recovery != super::demands::Recovery::TARGET);
-        if let Some(takeovers) = self.takeovers.filter(|&it| it > assemblers && !only_catches_up) {
+        if let Some(takeovers) = self.takeovers.filter(|&takeovers| takeovers > assemblers) {
             fail(format!("{takeovers} takeovers are more than one for each assembler"));
         }
         match self.bill.as_ref().zip(demands.target.and_then(|it| it.dollars_max)) {
