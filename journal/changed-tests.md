@@ -1093,3 +1093,10 @@ This was judged by reading the changes to `lab/src/bench` from 436a3c48 to 52664
 - **The new scenario was eased after it had failed**, by dropping the limit on takeovers. Nothing as strict took its place, and the limit was not shown to be wrong. It should come back, as an expected failure if need be. `target-zone-lost` still has it.
 - **It does not show that a cluster catches up.** Its 90 s of recovery cover all traffic after the fault, so no wait has to fall, and every trace may be marked. It demands a right answer and waits of at most 70 s, a limit that lies between the measured 52 and 78 s.
 - The exemption applies to any scenario whose recovery differs from the target's, so a later one would lose the limit unnoticed.
+
+The limit on takeovers applies to `target-zone-catches-up` again, which is known to miss it.
+
+## The connection in HAProxy's tests
+
+`haproxy_closes_the_connections_to_a_receiver_that_hangs` failed once on a busy machine. Its first receiver had not run for 2.8 s just as HAProxy began its checks.
+By inference the connection then went to the second receiver, which the test does not pause. Both tests of HAProxy now first make sure that their connection is at the first receiver. Their demands are unchanged.

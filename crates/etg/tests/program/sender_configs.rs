@@ -10,7 +10,7 @@ use etg_harness::{
     Daemon, Signal, free_address, free_port, start_haproxy, start_nginx, start_otelcol,
 };
 
-use crate::harness::{Node, Process, World, wait_for};
+use crate::harness::{Node, Process, World, http_get, wait_for};
 use crate::receiver::TLS_FLAGS;
 use crate::receiver_faults::{acknowledged, start};
 use crate::up_receiving::{agent, assert_exactly_once, deliver, request};
@@ -43,13 +43,23 @@ fn haproxy(world: &World, config: &str, receivers: &[Node; 2]) -> (Daemon, Strin
     (start_haproxy(&config, &world.path("logs"), port).unwrap(), address)
 }
 
+/// A connection through the `balancer` on which `receiver` has acknowledged a request. If that receiver misses the balancer's first
+/// check, connections go to the other one until it has passed two more.
+fn connection_to(receiver: &Node, balancer: &str) -> TcpStream {
+    wait_for("a connection to the first receiver", || {
+        let mut socket = TcpStream::connect(balancer).unwrap();
+        acknowledged(&mut socket, &request(0, 1));
+        let (_, metrics) = http_get(&receiver.metrics, "/metrics").unwrap();
+        metrics.lines().any(|line| line == "etg_receiver_connections 1").then_some(socket)
+    })
+}
+
 #[test]
 fn haproxy_closes_the_connections_to_a_receiver_that_hangs() {
     let world = World::new(0);
     let (mut up, receivers) = two_receivers(&world, "--failover 10s");
     let (_haproxy, address) = haproxy(&world, HAPROXY, &receivers);
-    let mut socket = TcpStream::connect(&address).unwrap();
-    acknowledged(&mut socket, &request(0, 1));
+    let mut socket = connection_to(&receivers[0], &address);
     receivers[0].signal(Signal::STOP);
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
     assert_eq!(socket.read(&mut [0]).unwrap(), 0, "the connection stays open");
@@ -62,8 +72,7 @@ fn haproxy_leaves_it_to_a_receiver_that_drains_to_close_its_connections() {
     let world = World::new(0);
     let (_up, receivers) = two_receivers(&world, "--failover 10s");
     let (haproxy, address) = haproxy(&world, HAPROXY, &receivers);
-    let mut socket = TcpStream::connect(&address).unwrap();
-    acknowledged(&mut socket, &request(0, 1));
+    let mut socket = connection_to(&receivers[0], &address);
     receivers[0].signal(Signal::TERM);
     wait_for("the balancer to notice", || {
         haproxy.log().contains("receiver-0 is stopping").then_some(())
