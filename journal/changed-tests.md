@@ -1064,6 +1064,14 @@ None of these has had an independent reading yet.
 | The export limit of version 13 | Needs no test, as its code is gone |
 | `it_waits_for_its_topic_…`, `the_pieces_of_a_trace_stay_in_one_partition_…`, `export::answers`, `a_version_or_a_product_with_a_digit_is_no_id` | Have further cases |
 | The cases NA9, CO13, O9 and 500 | Each has an option `demand` for a second case. Their expected failures, and that of 984, now name their findings |
+
+An independent check, by reading only: `retention_passes_an_exporter_only_when_told_to_…` and `export::answers` keep every assertion and are stricter. The other rows are still unread.
+
+That reader changed the helper `set_one_aside`, which counted the files of a folder. A local store links an object from a staging file (`NAME#N`) and then removes that file.
+Polling the folder shows both names at once, in 436a3c48 too. If the next call took its first count then, it counted one object twice, and then waited for an object too many. That fits the one failure of
+`what_is_set_aside_is_sent_beside_an_object_whose_request_hangs` under load, whose store was not kept. The helper now counts only published objects, so a staging file
+no longer ends its wait either. Nobody else has checked this change yet.
+
 ## With the senders' progress
 
 | Test | Change |

@@ -105,8 +105,10 @@ pub fn set_one_aside(world: &World, receiver: &Receiver, bad: &str, good: &str) 
     wait_for("its object", || (objects_set_aside(world) > before).then_some(()));
 }
 
+/// Leaves out staging files (`NAME#N`), since one exists before its object does and briefly beside it.
 fn objects_set_aside(world: &World) -> usize {
-    fs::read_dir(world.path("store/exports/http/set-aside")).map_or(0, Iterator::count)
+    let files = fs::read_dir(world.path("store/exports/http/set-aside")).into_iter().flatten();
+    files.flatten().filter(|file| !file.file_name().to_string_lossy().contains('#')).count()
 }
 
 /// A trace that is exported just before an exporter is killed can be sent twice.
