@@ -1108,3 +1108,5 @@ The limit on takeovers applies to `target-zone-catches-up` again, which is known
 
 `haproxy_closes_the_connections_to_a_receiver_that_hangs` failed once on a busy machine. Its first receiver had not run for 2.8 s just as HAProxy began its checks.
 By inference the connection then went to the second receiver, which the test does not pause. Both tests of HAProxy now first make sure that their connection is at the first receiver. Their demands are unchanged.
+
+An independent check of `objects_set_aside` found it stricter: it no longer counts an object that is not published.

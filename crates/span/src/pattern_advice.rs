@@ -67,15 +67,20 @@ fn place(node: &Ast) -> Range<usize> {
     node.span().start.offset..node.span().end.offset
 }
 
-/// A `*` after a plain character only repeats that character. Only for a space within a text is that what people mean.
+/// A `*` after a plain character only repeats that character. People mean that only for a space within a text, and for
+/// zeros or a sign before a number.
 fn wildcard(node: &Ast, pattern: &str) -> Option<Edit> {
     let Ast::Repetition(repetition) = node else { return None };
     let Ast::Literal(literal) = &*repetition.ast else { return None };
     let star = literal.span.end.offset..repetition.span.end.offset;
     let is_within_text =
         !matches!(pattern.as_bytes().get(star.end), None | Some(b'|' | b')' | b'$'));
-    let is_wildcard =
-        repetition.op.kind == RepetitionKind::ZeroOrMore && !(literal.c == ' ' && is_within_text);
+    let is_first = matches!(
+        pattern[..literal.span.start.offset].bytes().last(),
+        None | Some(b'|' | b'(' | b'^')
+    );
+    let is_meant = is_within_text && (literal.c == ' ' || is_first && "0-".contains(literal.c));
+    let is_wildcard = repetition.op.kind == RepetitionKind::ZeroOrMore && !is_meant;
     is_wildcard.then(|| (star, ".*".into()))
 }
 

@@ -353,6 +353,13 @@ mod tests {
     }
 
     #[test]
+    fn zeros_or_a_sign_may_repeat_before_a_number() {
+        for text in ["a=~0*5[0-9][0-9]", "a=~-*[0-9]+", "a=~(0*4|0*5).."] {
+            assert_eq!(refusal(text), None, "{text}");
+        }
+    }
+
+    #[test]
     fn a_rule_prints_as_it_was_written() {
         for text in
             ["a=b=c", "a!=", "a>-1", "a>=2", "a<3", "a<=-9223372036854775808", "a = b", "a=~("]
