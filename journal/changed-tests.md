@@ -1039,6 +1039,15 @@ A [version no longer covers rules](versions-cover-formats.md), and there is no r
 | Seven planted bugs | Ported with their expressions |
 | The planted bug `14-giant-loses-its-past` | Restored. It again hits only a trace of 2^18 entries or more, and its test fails with it |
 
+An independent check read these changes, and found two excuses too wide.
+
+- The judge dropped every finding of R28, R68 and R73 that had "written by a newer etg", from either release and at any time. R18 excused any collector or assembler with those words, in every scenario.
+  Both now excuse only a process of the older release, and only after the check itself has seen the manifest rewritten. Older processes are not started again once they are replaced.
+  The new release must then give a status and span metrics. The existing judges demand that no total falls, and that every span is counted and exported. The excuse now covers the older page too.
+- The tests of old parts allow more, as was intended. Only three kinds of store must still be rebuilt, so a needless refusal of another would pass.
+- The whole swap counts as a stop of the output, so no limit holds for its waits. `a_store_of_version_13_reads_…` demands only that `etg verify` passes with some trace expected.
+- The test of a merged file lost only its demands for a rollback. `lose_a_part_too` and the test of low watermarks are stricter, and the planted bug is narrower.
+
 ## The test runner and the expected failures
 
 | Test | Change |
@@ -1110,3 +1119,4 @@ The limit on takeovers applies to `target-zone-catches-up` again, which is known
 By inference the connection then went to the second receiver, which the test does not pause. Both tests of HAProxy now first make sure that their connection is at the first receiver. Their demands are unchanged.
 
 An independent check of `objects_set_aside` found it stricter: it no longer counts an object that is not published.
+An independent check read this: only the setup is retried, and every demand after the signal is as strict as before.

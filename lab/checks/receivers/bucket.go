@@ -46,6 +46,8 @@ type bucket struct {
 	trouble string // what happens to a share of the requests
 	share   float64
 	hanging atomic.Int64
+
+	manifestWrites atomic.Int64
 }
 
 func (w *World) startBucket() {
@@ -65,6 +67,9 @@ func (w *World) startBucket() {
 }
 
 func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.Method == "PUT" && r.URL.Path == "/bkt/etg/manifest" {
+		b.manifestWrites.Add(1)
+	}
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		return

@@ -94,10 +94,7 @@ func judge(r *Record) *verdict {
 	if v.Setup.Page {
 		v.judgePage()
 	}
-	// In a swap, the readers of the older release must exit once the store's version has risen.
-	v.findings = slices.DeleteFunc(v.findings, func(f Finding) bool {
-		return v.Setup.Release != "" && slices.Contains([]string{"R28", "R68", "R73"}, f.Promise) && strings.Contains(f.Example, "written by a newer etg")
-	})
+	v.judgeNewReaders()
 	return v
 }
 
@@ -975,6 +972,9 @@ func (v *verdict) isCanaryOverdue(at float64) bool {
 func (v *verdict) judgeStatus() {
 	for i, s := range v.Statuses {
 		said := fmt.Sprintf("at %.1f: %s (%s) %v", s.From, s.Verdict.Condition, s.Verdict.Sentence, s.Warnings)
+		if s.IsOutdated {
+			continue
+		}
 		if s.Failure != "" || s.Verdict.Condition == "" {
 			v.broken("R28", "the status gave no verdict", "at %.1f: %s", s.From, s.Failure)
 			continue

@@ -101,11 +101,12 @@ func parseTallies(text string) Tallies {
 func (w *World) watchMetrics() {
 	for ; ; rest(2) {
 		since := now()
-		output, err := w.etg("metrics").CombinedOutput()
+		command := w.etg("metrics")
+		output, err := command.CombinedOutput()
 		if err == nil {
 			scrape := Scrape{since, now(), parseTallies(string(output))}
 			w.note(func(r *Record) { r.Scrapes = append(r.Scrapes, scrape) })
-		} else if !w.commandsFailed(since, false) {
+		} else if !w.commandsFailed(since, false) && !w.isOutdated(command.Args[0], lastLine(string(output))) {
 			w.incident("R73", "`etg metrics` failed", lastLine(string(output)))
 		}
 	}

@@ -63,7 +63,7 @@ func (w *World) keepRunning(r *reader, name, promise string, words func() []stri
 		r.process = command.Process
 		r.Unlock()
 		r.down.Unlock()
-		if command.Wait(); command.ProcessState.Exited() && !w.storeWasAway(now()-30) {
+		if command.Wait(); command.ProcessState.Exited() && !w.storeWasAway(now()-30) && !w.isOutdated(command.Args[0], w.lastWords(name)) {
 			w.incident(promise, name+" ended by itself", w.lastWords(name))
 		}
 	}

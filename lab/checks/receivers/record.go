@@ -143,12 +143,13 @@ type Read struct {
 }
 
 type Status struct {
-	From, To float64
-	Failure  string
-	Verdict  struct{ Condition, Sentence string }
-	Warnings []string
-	Oldest   float64 // -1 if not given
-	Counts   struct {
+	From, To   float64
+	Failure    string
+	IsOutdated bool // the older release was asked after the version had risen
+	Verdict    struct{ Condition, Sentence string }
+	Warnings   []string
+	Oldest     float64 // -1 if not given
+	Counts     struct {
 		Spans, Traces, Arriving, Malformed int
 		Marked                             int `json:"possibly_incomplete"`
 		Late                               int `json:"late_spans"`

@@ -3,7 +3,10 @@ package main
 // An upgrade in place under load, from a release whose receivers work beside the new ones (PREVIOUS_ETG), or from an older one (OLD_ETG).
 
 import (
+	"fmt"
+	"os"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -22,6 +25,38 @@ func (w *World) releaseOf(n *Node) string {
 	return w.release()
 }
 
+// manifest identifies the state of the object that holds the store's version. Only a rise of the version rewrites that object.
+func (w *World) manifest() *string {
+	var content string
+	if w.Bucket {
+		content = fmt.Sprint(w.bucket.manifestWrites.Load())
+	} else {
+		content = string(must(os.ReadFile(w.store + "/manifest")))
+	}
+	return &content
+}
+
+// isOutdated says whether a process was right to exit: it ran the older release, the version has risen, and it said so.
+func (w *World) isOutdated(program, lastWords string) bool {
+	old := w.oldManifest.Load()
+	return old != nil && program == w.Release && strings.Contains(lastWords, "written by a newer etg") && *w.manifest() != *old
+}
+
+// judgeNewReaders demands answers after a swap. The other judges demand that those, and the exports, have no gap.
+func (v *verdict) judgeNewReaders() {
+	for _, f := range v.Faults {
+		if f.How != swapping {
+			continue
+		}
+		if !slices.ContainsFunc(v.Statuses, func(s Status) bool { return s.From > f.To && s.Failure == "" }) {
+			v.broken("R28", "the new release never gave a status", "after %.1f", f.To)
+		}
+		if v.Setup.Counts && !slices.ContainsFunc(v.Scrapes, func(s Scrape) bool { return s.From > f.To }) {
+			v.broken("R73", "the new release never gave span metrics", "after %.1f", f.To)
+		}
+	}
+}
+
 // replaceReaders gives commands, exporters and the page the new release.
 func (w *World) replaceReaders() {
 	w.isUpgraded.Store(true)
@@ -34,6 +69,7 @@ func (w *World) replaceReaders() {
 // swap records the time in which both releases run. Traces may wait meanwhile, but no request may be refused for that.
 func swap(replace func(*World)) func(*World) {
 	return func(w *World) {
+		w.oldManifest.Store(w.manifest())
 		w.during(Fault{How: swapping, Effect: Stop}, nil, func() { replace(w); finishUpgrade(w) })
 	}
 }
@@ -92,6 +128,7 @@ func finishUpgrade(w *World) {
 // upgrade records the replacement of all nodes as one outage, as the two releases cannot work together. The exporter and the page go first.
 func upgrade(replace func(*World)) func(*World) {
 	return func(w *World) {
+		w.oldManifest.Store(w.manifest())
 		w.during(Fault{How: "upgrade", Effect: Outage}, w.all(""), func() {
 			w.replaceReaders()
 			replace(w)

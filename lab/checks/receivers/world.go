@@ -50,29 +50,30 @@ type Node struct {
 
 type World struct {
 	Scenario
-	sync.Mutex // guards the record and the generator
-	record     *Record
-	program    string
-	folder     string
-	disk       string // a tmpfs for the store
-	store      string
-	random     *rand.Rand
-	bucket     *bucket
-	backend    backend
-	page       reader
-	otherPage  reader
-	isUpgraded atomic.Bool
-	traffic    *generator
-	instances  []*instance
-	unanswered atomic.Int64
-	closing    atomic.Bool
-	room       atomic.Int64 // the --log-size that the operator has given after a stop
-	latest     atomic.Pointer[Status]
-	faults     sync.WaitGroup
-	resuming   sync.Mutex
-	operating  sync.Mutex
-	up         *exec.Cmd
-	trust      *tls.Config // nil without TLS
+	sync.Mutex  // guards the record and the generator
+	record      *Record
+	program     string
+	folder      string
+	disk        string // a tmpfs for the store
+	store       string
+	random      *rand.Rand
+	bucket      *bucket
+	backend     backend
+	page        reader
+	otherPage   reader
+	isUpgraded  atomic.Bool
+	oldManifest atomic.Pointer[string] // as it was when an upgrade began
+	traffic     *generator
+	instances   []*instance
+	unanswered  atomic.Int64
+	closing     atomic.Bool
+	room        atomic.Int64 // the --log-size that the operator has given after a stop
+	latest      atomic.Pointer[Status]
+	faults      sync.WaitGroup
+	resuming    sync.Mutex
+	operating   sync.Mutex
+	up          *exec.Cmd
+	trust       *tls.Config // nil without TLS
 
 	layout sync.Mutex // guards what follows
 	nodes  []*Node
@@ -318,7 +319,8 @@ func (w *World) start(n *Node) {
 	if w.OldDisks {
 		shell("test ! -d %[1]s.old || cp -a %[1]s.old/. %[1]s", own)
 	}
-	command := exec.Command("nsenter", append([]string{"--net=/run/netns/" + n.ip, w.releaseOf(n)}, n.flags...)...)
+	program := w.releaseOf(n)
+	command := exec.Command("nsenter", append([]string{"--net=/run/netns/" + n.ip, program}, n.flags...)...)
 	command.Env, command.Dir = append(os.Environ(), "TMPDIR="+own, "HOME="+own), own
 	command.Stdout, command.Stderr = w.log(n.Name), w.log(n.Name)
 	startedAt, exited := now(), make(chan int, 1)
@@ -336,7 +338,7 @@ func (w *World) start(n *Node) {
 		// A node may refuse to start while its store is away.
 		if code == 1 && now() < startedAt+60 && w.storeWasAway(startedAt-1) && w.storeWasAway(now()-30) {
 			w.say("%s could not start: %s", n.Name, w.lastWords(n.Name))
-		} else if n.Role != "receiver" && strings.Contains(w.lastWords(n.Name), "written by a newer etg") {
+		} else if n.Role != "receiver" && w.isOutdated(program, w.lastWords(n.Name)) {
 			w.say("%s has exited, as the store's version has risen", n.Name)
 		} else {
 			w.incident("R18", fmt.Sprintf("one %s ended by itself (%v)", n.Role, command.ProcessState), w.lastWords(n.Name))
