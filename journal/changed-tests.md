@@ -1044,6 +1044,7 @@ An independent check read these changes, and found two excuses too wide.
 - The judge dropped every finding of R28, R68 and R73 that had "written by a newer etg", from either release and at any time. R18 excused any collector or assembler with those words, in every scenario.
   Both now excuse only a process of the older release, and only after the check itself has seen the manifest rewritten. Older processes are not started again once they are replaced.
   The new release must then give a status and span metrics. The existing judges demand that no total falls, and that every span is counted and exported. The excuse now covers the older page too.
+  On the same terms it covers `etg show` (R46), and a collector or assembler that is sent SIGTERM just as it exits (R16). Runs reported both, and those two excuses have had no second reader.
 - The tests of old parts allow more, as was intended. Only three kinds of store must still be rebuilt, so a needless refusal of another would pass.
 - The whole swap counts as a stop of the output, so no limit holds for its waits. `a_store_of_version_13_reads_…` demands only that `etg verify` passes with some trace expected.
 - The test of a merged file lost only its demands for a rollback. `lose_a_part_too` and the test of low watermarks are stricter, and the planted bug is narrower.

@@ -178,7 +178,7 @@ func (w *World) terminate(n *Node) {
 	w.signal([]*Node{n}, syscall.SIGTERM)
 	select {
 	case code := <-n.exited:
-		if code != 0 {
+		if code != 0 && (n.Role == "receiver" || !w.isOutdated(n.program, w.lastWords(n.Name))) {
 			w.incident("R16", fmt.Sprintf("one %s exited with code %d after SIGTERM", n.Role, code), w.lastWords(n.Name))
 		}
 	case <-time.After(26 * time.Second): // --drain is 25 s

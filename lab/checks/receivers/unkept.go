@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"os/exec"
 	"slices"
 )
 
@@ -38,7 +39,11 @@ func (w *World) lookUpUnkept() {
 
 func (w *World) lookUp(t *Trace) {
 	since := now()
-	output, _ := w.etg("show", fmt.Sprintf("%x", t.ID), "--json").Output()
+	command := w.etg("show", fmt.Sprintf("%x", t.ID), "--json")
+	output, err := command.Output()
+	if exit, hasExited := err.(*exec.ExitError); hasExited && w.isOutdated(command.Args[0], lastLine(string(exit.Stderr))) {
+		return
+	}
 	w.log("show").Write(output)
 	var answer struct{ State string }
 	json.Unmarshal(output, &answer)

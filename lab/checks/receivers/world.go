@@ -32,6 +32,7 @@ func now() float64                    { return time.Since(began).Seconds() }
 func seconds(s float64) time.Duration { return time.Duration(s * 1e9) }
 
 type Node struct {
+	program     string // that of its latest process
 	Name, Role  string
 	ID          int
 	ip, address string
@@ -325,7 +326,7 @@ func (w *World) start(n *Node) {
 	command.Stdout, command.Stderr = w.log(n.Name), w.log(n.Name)
 	startedAt, exited := now(), make(chan int, 1)
 	check(command.Start())
-	n.exited, n.started = exited, time.Now()
+	n.exited, n.started, n.program = exited, time.Now(), program
 	n.ending.Store(false)
 	n.pid.Store(int64(command.Process.Pid))
 	go func() {
