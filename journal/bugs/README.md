@@ -613,3 +613,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | fixed |
 | P1 to P10 | [The page says something false, or loses the user's place](p1-page-says-something-false.md) | fixed |
 | VS1 | [Fresh seeds lose a late error beside a change of the lookback, and mark a whole trace](vs1-fresh-seeds-of-version-15.md) | open |
+| FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | open |
