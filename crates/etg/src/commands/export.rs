@@ -293,36 +293,52 @@ impl OtlpArgs {
     }
 }
 
-/// The name of the exporter that `etg up` runs for `url`. It keeps that one's checkpoint from other exporters, and
-/// across a change of token.
-pub fn forwarder_name(url: &str) -> String {
-    format!("forward-{}", host_and_port(url))
+/// An exporter that `etg up` runs.
+pub struct Forwarder<'a> {
+    pub url: &'a str,
+    /// It keeps the checkpoint from other exporters, and across a change of token.
+    pub name: String,
 }
 
-/// Fails if `etg export otlp` could not start for `url` with the variables of this process.
-pub fn check_forwarding(url: &str) -> Result<()> {
-    Ok(forwarding_settings(url)?.check()?)
-}
+impl<'a> Forwarder<'a> {
+    /// One for each distinct URL. Those that share a host and a port are told apart by a hash, so that no name depends on
+    /// the order of the `urls`.
+    pub fn all(urls: &'a [String]) -> Vec<Self> {
+        let distinct = urls.iter().enumerate().filter(|&(at, url)| !urls[..at].contains(url));
+        let forwarder = |(_, url): (usize, &'a String)| {
+            let mut name = format!("forward-{}", host_and_port(url));
+            if urls.iter().any(|it| it != url && host_and_port(it) == host_and_port(url)) {
+                name += &format!("-{:08x}", xxhash_rust::xxh3::xxh3_64(url.as_bytes()) as u32);
+            }
+            Self { url, name }
+        };
+        distinct.map(forwarder).collect()
+    }
 
-/// Makes retention wait for the exporter that `etg up` is about to run for `url`.
-pub async fn register_forwarding(store: &Store, manifest: &Manifest, url: &str) -> Result<()> {
-    let registered = otlp::register(store, manifest, &forwarding_settings(url)?).await;
-    registered.context("cannot record that traces are to be forwarded")
-}
+    /// Fails if it could not start with the variables of this process.
+    pub fn check(&self) -> Result<()> {
+        Ok(self.settings()?.check()?)
+    }
 
-fn forwarding_settings(url: &str) -> Result<otlp::Settings> {
-    let name = forwarder_name(url);
-    let command = OtlpArgs::augment_args(clap::Command::new("otlp"));
-    let matches =
-        command.try_get_matches_from(["otlp", "--store", ".", "--to", url, "--name", &name]);
-    let args =
-        matches.and_then(|matches| OtlpArgs::from_arg_matches(&matches)).map_err(|error| {
-            let text = error.to_string();
-            let problem =
-                text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-            anyhow!("{}", Vec::from_iter(problem.split_whitespace()).join(" "))
-        })?;
-    args.settings()
+    /// Makes retention wait for it.
+    pub async fn register(&self, store: &Store, manifest: &Manifest) -> Result<()> {
+        let registered = otlp::register(store, manifest, &self.settings()?).await;
+        registered.context("cannot record that traces are to be forwarded")
+    }
+
+    fn settings(&self) -> Result<otlp::Settings> {
+        let command = OtlpArgs::augment_args(clap::Command::new("otlp"));
+        let words = ["otlp", "--store", ".", "--to", self.url, "--name", &self.name];
+        let matches = command.try_get_matches_from(words);
+        let args =
+            matches.and_then(|matches| OtlpArgs::from_arg_matches(&matches)).map_err(|error| {
+                let text = error.to_string();
+                let problem =
+                    text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+                anyhow!("{}", Vec::from_iter(problem.split_whitespace()).join(" "))
+            })?;
+        args.settings()
+    }
 }
 
 async fn to_otlp(args: OtlpArgs) -> Result<()> {

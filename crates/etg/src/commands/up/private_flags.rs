@@ -27,6 +27,12 @@ impl PrivateFlags {
         Self { path: run_dir.join(format!("{flag}.toml")), text }
     }
 
+    /// The same flags in the file of the process with this `id`, where several processes have different values.
+    pub fn numbered(self, id: usize) -> Self {
+        let path = if id == 0 { self.path } else { self.path.with_extension(format!("{id}.toml")) };
+        Self { path, ..self }
+    }
+
     /// Call this before each start, as the file may have been deleted, or replaced by another run's. One that is right is left alone, so
     /// that a restart needs no room on the disk.
     pub fn write(&self) -> Result<()> {

@@ -1,4 +1,4 @@
-//! What `etg up` runs besides collectors and assemblers: OTLP receivers, the page, and an exporter.
+//! What `etg up` runs besides collectors and assemblers: OTLP receivers, the page, and exporters.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -9,7 +9,7 @@ use etg_store::{Location, Manifest, Store};
 
 use super::private_flags::PrivateFlags;
 use super::process::{Port, Process, Role, path_text};
-use crate::commands::export;
+use crate::commands::export::{self, Forwarder};
 use crate::commands::receiver::{AccessFlags, RequestFlags, listen_address, log_bytes};
 use crate::flags::AlertFlags;
 use crate::terminal::{BOLD, DIM};
@@ -33,10 +33,10 @@ pub struct ServiceFlags {
     /// Serve the page and Jaeger's API at this loopback address [default without --store: 127.0.0.1:16686]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     page: Option<SocketAddr>,
-    /// Also send the kept traces to this OTLP endpoint, such as http://localhost:14317. It takes the
+    /// Also send the kept traces to this OTLP endpoint, such as http://localhost:14317. May be repeated. Each takes the
     /// OTEL_EXPORTER_OTLP_* variables of `etg export otlp`, and uses gRPC unless those say otherwise
     #[arg(long, value_name = "URL", value_parser = export::url)]
-    forward_to: Option<String>,
+    forward_to: Vec<String>,
     #[command(flatten)]
     pub requests: RequestFlags,
     #[command(flatten)]
@@ -75,7 +75,7 @@ impl ServiceFlags {
         let page =
             self.page.or((wants_page || !self.alerts.destinations().is_empty())
                 .then(|| on_loopback(PAGE_PORT)));
-        (self.forward_to.as_deref().map_or(Ok(()), export::check_forwarding))
+        (Forwarder::all(&self.forward_to).iter().try_for_each(Forwarder::check))
             .context("--forward-to cannot work with these OTEL_EXPORTER_OTLP_* variables")?;
         self.access.check(&receivers.concat())?;
         ensure!(
@@ -122,19 +122,19 @@ impl Services<'_> {
         self.receivers.len()
     }
 
-    /// Registers the exporter. That must precede the start of the assemblers, which run retention.
+    /// Registers the exporters. That must precede the start of the assemblers, which run retention.
     pub async fn register_exporter(&self, store: &Store, manifest: &Manifest) -> Result<()> {
-        match &self.flags.forward_to {
-            Some(url) => export::register_forwarding(store, manifest, url).await,
-            None => Ok(()),
+        for forwarder in Forwarder::all(&self.flags.forward_to) {
+            forwarder.register(store, manifest).await?;
         }
+        Ok(())
     }
 
     /// A backend on the same machine has the same default ports, so this mistake is easy to make.
     fn forwards_to_itself(&self) -> bool {
-        let host_and_port = self.flags.forward_to.as_ref().and_then(|url| url.split('/').nth(2));
-        let target = host_and_port.and_then(|text| listen_address(text).ok());
-        self.receivers.iter().flatten().any(|port| Some(port.address) == target)
+        let hosts_and_ports = self.flags.forward_to.iter().filter_map(|url| url.split('/').nth(2));
+        let mut targets = hosts_and_ports.filter_map(|text| listen_address(text).ok());
+        targets.any(|target| self.receivers.iter().flatten().any(|port| port.address == target))
     }
 
     /// The URL to give an SDK. Of the two default ports it has the second, which is that for HTTP.
@@ -168,7 +168,7 @@ impl Services<'_> {
             None if self.receivers.is_empty() => return String::new(),
             None => say("See failures", &cat, ""),
         }
-        if let Some(url) = &self.flags.forward_to {
+        for url in &self.flags.forward_to {
             say("Forwarding to", without_path(url), "");
         }
         format!("\n{text}\n")
@@ -200,12 +200,13 @@ impl Services<'_> {
             page.variables = self.flags.alerts.variables();
             processes.push(page);
         }
-        if let Some(url) = &self.flags.forward_to {
-            let name = export::forwarder_name(url);
+        for (id, Forwarder { url, name }) in
+            Forwarder::all(&self.flags.forward_to).into_iter().enumerate()
+        {
             let words = ["otlp", "--store", inherited.store, "--name", &name, "--same-backend"];
-            let to = PrivateFlags::new(inherited.run_dir, "to", url.as_str());
+            let to = PrivateFlags::new(inherited.run_dir, "to", url).numbered(id);
             processes
-                .push(Process::new(Role::Export, 0, Vec::new(), &words)?.with_private(Some(to))?);
+                .push(Process::new(Role::Export, id, Vec::new(), &words)?.with_private(Some(to))?);
         }
         Ok(processes)
     }

@@ -3,6 +3,7 @@
 mod answers;
 mod copies;
 mod failing;
+mod forwarding;
 mod kafka;
 mod kafka_topics;
 mod otlp;
