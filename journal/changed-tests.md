@@ -1121,3 +1121,7 @@ By inference the connection then went to the second receiver, which the test doe
 
 An independent check of `objects_set_aside` found it stricter: it no longer counts an object that is not published.
 An independent check read this: only the setup is retried, and every demand after the signal is as strict as before.
+
+## TLS by default under `etg up`
+
+The tests in `hostile::`, and the checks `ports/node_headers.py` and `ports/other_user.py`, speak HTTP/2 to a node's port. They now give `etg up` the flag `--no-tls`, as their messages would otherwise end at the handshake. Their demands are unchanged.

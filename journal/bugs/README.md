@@ -614,3 +614,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | P1 to P10 | [The page says something false, or loses the user's place](p1-page-says-something-false.md) | fixed |
 | VS1 | [Fresh seeds lose a late error beside a change of the lookback, and mark a whole trace](vs1-fresh-seeds-of-version-15.md) | open |
 | FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | open |
+| CM1 | [A stranger can pose as a dead node, an assembler out of reach counts as stopped, and a removed receiver as dead](cm1-three-answers-of-the-commands.md) | fixed |

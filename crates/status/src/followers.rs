@@ -3,15 +3,15 @@
 //!
 //! The quick way is to ask the collectors that the cluster info lists. But those on another machine may be out of
 //! reach, which looks like their death. So on a bucket the cluster info is also a heartbeat: the leader notes in it
-//! whether its collectors follow, and unless they are known not to, it writes it every few seconds. An observer only
+//! whether its collectors follow, and writes it every few seconds. A folder has a lock instead. An observer only
 //! watches it change, so no clocks need agree, and a cluster that has died leaves nothing behind to be removed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use etg_rpc::Node;
-use etg_rpc::grpc::{CallLimits, Credentials, OTHER_STORE, Remote};
-use etg_store::{Store, StoreError};
+use etg_rpc::grpc::{CallLimits, Credentials, OTHER_STORE, Remote, Tls};
+use etg_store::{Manifest, Store, StoreError};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
@@ -39,10 +39,15 @@ pub enum Followers {
 
 impl Followers {
     /// Asks a sample of the collectors that the cluster info of `store` lists, and then waits for a heartbeat.
-    pub async fn ask(store: &Store, credentials: &Credentials) -> Result<Self, StoreError> {
+    pub async fn ask(
+        store: &Store,
+        manifest: &Manifest,
+        tls: Option<Tls>,
+    ) -> Result<Self, StoreError> {
         let Some(info) = store.cluster_info::<ClusterInfo>().await? else {
             return Ok(Self::NotFound);
         };
+        let credentials = &info.addresses.credentials(manifest, tls);
         let asked = sample(&info.addresses.collectors);
         let answers = join_all(asked.map(|address| Self::ask_one(address, credentials))).await;
         let answer = match answers[..] {
@@ -50,7 +55,14 @@ impl Followers {
             [_, ..] if !answers.contains(&Self::NotFound) => Self::Silent,
             _ => Self::NotFound,
         };
-        Ok(Self::await_heartbeat(store, info).await?.unwrap_or(answer))
+        if info.is_followed == Some(false) {
+            return Ok(answer);
+        }
+        Ok(match Self::await_heartbeat(store, info).await?.map(|it| it.is_followed) {
+            Some(Some(true)) => Self::Found,
+            Some(None) => Self::Silent,
+            Some(Some(false)) | None => answer,
+        })
     }
 
     /// Whether a leader is writing the heartbeat of `store`, wherever it runs. That takes 14 s if the last one has died.
@@ -59,16 +71,16 @@ impl Followers {
         Ok(Self::await_heartbeat(store, info).await?.is_some())
     }
 
-    /// What a live leader says, unless that is that nobody follows. It takes two changes of `info` to show that it
+    /// What a live leader has written last. It takes two changes of `info` to show that it
     /// lives, as the last write of one that has just died may still arrive.
     async fn await_heartbeat(
         store: &Store,
         mut info: ClusterInfo,
-    ) -> Result<Option<Self>, StoreError> {
+    ) -> Result<Option<ClusterInfo>, StoreError> {
         let (mut changes, mut changed_at) = (0, Instant::now());
-        while has_heartbeat(store, info.is_followed) {
+        while store.is_billed() {
             if changes == 2 {
-                return Ok(Some(info.is_followed.map_or(Self::Silent, |_| Self::Found)));
+                return Ok(Some(info));
             }
             sleep(HEARTBEAT_POLL_INTERVAL).await;
             // Taken before the read, so that a slow answer is no proof of a long silence.
@@ -95,11 +107,6 @@ impl Followers {
             _ => Self::NotFound,
         }
     }
-}
-
-/// Whether a leader keeps writing the cluster info. A folder has a lock instead.
-pub(crate) fn has_heartbeat(store: &Store, is_followed: Option<bool>) -> bool {
-    store.is_billed() && is_followed != Some(false)
 }
 
 /// Whether any of a sample of `collectors` follows the streams. `None` if none of them answers.

@@ -48,6 +48,8 @@ type Answers = Vec<Result<NodeReport, String>>;
 pub struct Observer {
     store: Store,
     manifest: Manifest,
+    /// The certificates that the user has given.
+    tls: Option<Tls>,
     asks_collectors: bool,
     state: Mutex<State>,
 }
@@ -71,7 +73,7 @@ impl Observer {
     /// For `store`, whose nodes are called with `tls` if they use it.
     pub fn new(store: Store, manifest: Manifest, tls: Option<Tls>) -> Self {
         let (remotes, addresses, collectors, pings, last, compared_at, info) = Default::default();
-        let credentials = Credentials { store_id: manifest.id, tls, zone: None };
+        let credentials = Addresses::default().credentials(&manifest, tls.clone());
         let state = Mutex::new(State {
             credentials,
             remotes,
@@ -82,7 +84,7 @@ impl Observer {
             compared_at,
             info,
         });
-        Self { store, manifest, asks_collectors: true, state }
+        Self { store, manifest, tls, asks_collectors: true, state }
     }
 
     /// The ID of the store whose nodes it asks.
@@ -113,17 +115,6 @@ impl Observer {
         self.state.lock().await.info.clone()
     }
 
-    /// Whether any assembler answers, or at least takes a connection, as one does that is paused or asks for certificates.
-    pub async fn finds_an_assembler(&self) -> bool {
-        let nodes = self.status().await.nodes;
-        if nodes.iter().any(|it| it.role == Role::Assembler && it.state != NodeState::Unreachable) {
-            return true;
-        }
-        let addresses = self.state.lock().await.addresses.assemblers.clone();
-        let connect = |address| timeout(REPORT_TIMEOUT, tokio::net::TcpStream::connect(address));
-        join_all(addresses.iter().map(connect)).await.iter().any(|it| matches!(it, Ok(Ok(_))))
-    }
-
     /// The folders that the collectors read on their own machines, as of the last [`Self::status`].
     pub async fn stream_folders(&self) -> Vec<String> {
         let state = self.state.lock().await;
@@ -141,7 +132,7 @@ impl Observer {
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
             let read = timeout(STORE_TIMEOUT, self.store.cluster_info::<ClusterInfo>()).await;
             (is_store_silent, info) = (read.is_err(), read.ok().and_then(Result::ok).flatten());
-            if info.as_ref().is_some_and(|info| state.set_addresses(&info.addresses)) {
+            if info.as_ref().is_some_and(|info| self.set_addresses(state, &info.addresses)) {
                 assemblers = state.ask_assemblers().await;
             }
         }
@@ -156,7 +147,7 @@ impl Observer {
             status.verdict = Condition::Stopped.because(OF_A_COPY);
             return status;
         }
-        if planner.is_some_and(|planner| state.set_addresses(&planner.detail.addresses)) {
+        if planner.is_some_and(|planner| self.set_addresses(state, &planner.detail.addresses)) {
             assemblers = state.ask_assemblers().await;
         }
         if self.asks_collectors {
@@ -182,7 +173,7 @@ impl Observer {
         if is_store_silent {
             status.verdict = without_planner(&Err(SILENT_STORE.into()), None, false, false, false);
         } else if planner.is_none() {
-            let lacks_tls = state.addresses.uses_tls && state.credentials.tls.is_none();
+            let lacks_tls = state.addresses.uses_tls && self.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
             let mut refusals = assemblers.iter().filter_map(|it| it.as_ref().err());
             if status.verdict.condition == Condition::Stopped
@@ -202,6 +193,17 @@ impl Observer {
             status.warnings.extend(status.receivers.iter().filter_map(|it| it.port_warning()));
         }
         status
+    }
+
+    /// Returns whether the addresses have changed.
+    fn set_addresses(&self, state: &mut State, addresses: &Addresses) -> bool {
+        let has_moved = state.addresses != *addresses;
+        if has_moved {
+            (state.addresses, state.collectors) = (addresses.clone(), None);
+            state.credentials = addresses.credentials(&self.manifest, self.tls.clone());
+            state.remotes.clear();
+        }
+        has_moved
     }
 
     fn blank_status(&self) -> ClusterStatus {
@@ -393,16 +395,6 @@ fn sanitized(mut status: ClusterStatus) -> ClusterStatus {
 }
 
 impl State {
-    /// Returns whether the addresses have changed.
-    fn set_addresses(&mut self, addresses: &Addresses) -> bool {
-        let has_moved = self.addresses != *addresses;
-        if has_moved {
-            (self.addresses, self.collectors) = (addresses.clone(), None);
-            self.remotes.clear();
-        }
-        has_moved
-    }
-
     async fn ask_assemblers(&mut self) -> Answers {
         self.ask(self.addresses.assemblers.clone()).await
     }

@@ -12,6 +12,8 @@ impl ReceiverStatus {
         let report = progress.report;
         let state = match (progress.health, report.state, progress.silent_for) {
             (ReceiverHealth::Stopped, ..) | (_, Reported::Stopped, _) => ReceiverState::Stopped,
+            // A receiver that senders still use at the end of its drain writes no last report, so that traces wait for them.
+            (.., Some(_)) if report.is_draining => ReceiverState::Stopped,
             (.., Some(_)) => ReceiverState::Absent,
             _ if is_stale => ReceiverState::Unknown,
             (_, Reported::RepliesLost, _) => ReceiverState::RepliesLost,
@@ -140,7 +142,8 @@ pub fn verdict(progress: &Progress) -> Option<Verdict> {
     if is_log_suspect {
         return Some(Condition::SourceOutage.because(format!("{wait}, because {SLOW_LOG}.")));
     }
-    let cause = "a receiver has just stalled, refused requests, lost replies or been restarted";
+    let cause =
+        "a receiver has just stalled, refused requests, lost replies, stopped or been restarted";
     if is_in_outage {
         return Some(Condition::ReceiverOutage.because(format!("{wait}, because {cause}.")));
     }
@@ -213,7 +216,14 @@ pub fn absence_warning(progress: &Progress) -> Option<String> {
     }
     let counts = progress.awaits_failover && !senders.follows_drains() && !progress.awaits_receiver;
     let stopped = receivers.iter().find(|it| counts && it.state == ReceiverState::Stopped);
-    let (problem, flag) = match absent {
+    let has_left_senders = |it: &&ReceiverProgress| {
+        let is_lost = it.silent_for.is_some() && it.health != ReceiverHealth::Stopped;
+        is_lost && it.report.is_draining && !it.is_replaced && progress.awaits_failover
+    };
+    let hasty = progress.receivers.iter().find(has_left_senders);
+    let hasty = hasty
+        .map(|it| format!("receiver {} has stopped before its senders had left it", it.report.id));
+    let (problem, flag) = match absent.or(hasty) {
         Some(problem) => (problem, "--failover TIME"),
         None => (format!("receiver {} has stopped", stopped?.id), "--balanced"),
     };

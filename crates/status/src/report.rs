@@ -5,8 +5,10 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use etg_core::Distance;
+use etg_rpc::grpc::{Credentials, Tls};
 use etg_rpc::protocol::{Answer, Call};
 use etg_rpc::{CallError, Node};
+use etg_store::Manifest;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
@@ -86,8 +88,19 @@ pub struct Addresses {
     pub collectors: Vec<String>,
     /// The assemblers' addresses.
     pub assemblers: Vec<String>,
-    /// Whether the nodes are called with TLS.
+    /// Whether the nodes are called with the certificates of `--tls`.
     pub uses_tls: bool,
+    /// Whether they are called with the [store's own certificate](Tls::of_store) instead.
+    #[serde(default)]
+    pub uses_store_tls: bool,
+}
+
+impl Addresses {
+    /// How a program calls these nodes of the store with this `manifest`, if the user has `given` it these certificates.
+    pub fn credentials(&self, manifest: &Manifest, given: Option<Tls>) -> Credentials {
+        let tls = if self.uses_store_tls { Some(Tls::of_store(manifest)) } else { given };
+        Credentials { store_id: manifest.id, tls, zone: None }
+    }
 }
 
 /// What the leader records in the store: the nodes' addresses, and the progress of the output.

@@ -19,7 +19,7 @@ use crate::input::input_warnings;
 use crate::matches::{Matches, shedding_warning};
 use crate::readers::Readers;
 use crate::report::{self, Addresses, ClusterInfo, Detail, Overview, now_millis};
-use crate::snapshot::{Condition, Counts, Verdict};
+use crate::snapshot::{Condition, Verdict};
 use crate::tracker::Tracker;
 use crate::verdict::{Situation, malformed_input, stream_statuses};
 use crate::{overdraft, receivers};
@@ -30,9 +30,8 @@ const TICK: Duration = Duration::from_secs(1);
 const READINGS_PER_TICK: u32 = 4;
 /// A standby repeats the leader's last verdict for this long, and then says that there is no leader.
 const LEADER_VERDICT_TTL: Duration = Duration::from_secs(3);
-/// How often the cluster info is written while the totals change, and while they do not, unless it is a heartbeat.
-const INFO_INTERVAL_BUSY: Duration = Duration::from_secs(10);
-const INFO_INTERVAL_IDLE: Duration = Duration::from_secs(300);
+/// How often the cluster info is written in a folder. In a bucket it is a heartbeat.
+const INFO_INTERVAL: Duration = Duration::from_secs(10);
 /// How often the store is tried, and how long it is given. A standby would otherwise never find it lost.
 const STORE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const STORE_CHECK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -252,19 +251,13 @@ impl Watch {
         loop {
             if let Some(own) = self.overview(true).filter(|_| self.is_leader()) {
                 let (now, is_followed) = (Instant::now(), self.state.lock().unwrap().is_followed);
-                let is_due = |(at, counts, was_followed): (Instant, Counts, Option<bool>)| {
-                    let interval = match followers::has_heartbeat(&self.store, is_followed) {
-                        true => HEARTBEAT_INTERVAL,
-                        // The leader of a second cluster may have put its own addresses there.
-                        false if counts == own.counts && self.store.is_billed() => {
-                            INFO_INTERVAL_IDLE
-                        }
-                        false => INFO_INTERVAL_BUSY,
-                    };
+                let interval =
+                    if self.store.is_billed() { HEARTBEAT_INTERVAL } else { INFO_INTERVAL };
+                let is_due = |(at, was_followed): (Instant, Option<bool>)| {
                     now >= at + interval || is_followed != was_followed
                 };
                 if written.is_none_or(is_due) && self.write_info().await {
-                    written = Some((now, own.counts, is_followed));
+                    written = Some((now, is_followed));
                 }
                 use Condition::*;
                 let is_blocked = matches!(

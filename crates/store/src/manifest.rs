@@ -16,6 +16,10 @@ pub struct Manifest {
     pub version: Version,
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
+    /// Chosen at random, and never sent or written elsewhere. The nodes' own certificate follows from it and the ID. It is 0 in a
+    /// store that an earlier release has made.
+    #[serde(default)]
+    pub node_secret: u64,
     /// Set in a folder of windows that a [rewind](crate::Store::rewind) has set aside: see [`Self::output_id`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rewound_id: Option<u64>,
@@ -97,6 +101,7 @@ impl Manifest {
         Self {
             version,
             id,
+            node_secret: 0,
             rewound_id: None,
             input,
             streams,

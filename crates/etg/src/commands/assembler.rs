@@ -100,7 +100,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             let nodes = collectors.iter().map(|(node, _)| node.clone()).collect();
             assembler.set_collectors(collectors);
             let (id, assemblers) = membership.assemblers()?;
-            let members = membership.members(nodes, &assemblers, credentials.tls.is_some());
+            let members = membership.members(nodes, &assemblers, &args.node.tls);
             let retention = args.retention.resolve();
             let coordinator = Coordinator::new(
                 assembler.clone(),

@@ -169,8 +169,10 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 /// A node that is not running is no fault of the file. One that refuses us is.
 async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
     let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
-    let store_id = stored.map_or(0, |(_, manifest)| manifest.id);
-    let credentials = Credentials { store_id, tls: roles.assembler.node.tls.load()?, zone: None };
+    let credentials = match stored {
+        Some((_, manifest)) => roles.assembler.node.credentials(&manifest)?,
+        None => Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None },
+    };
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
     let probe = Call::Probe { is_leaving: false };

@@ -45,7 +45,6 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let _following = match supervised::is_supervised() {
         true => None,
         false => {
-            let credentials = args.node.credentials(&manifest)?;
             let run = Run {
                 store: &store,
                 location: &args.node.store.location,
@@ -53,7 +52,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
                 source,
                 end: &args.end,
             };
-            run.guard(credentials, OnUnresponsive::Proceed).await?
+            run.guard(args.node.tls.load()?, OnUnresponsive::Proceed).await?
         }
     };
     if let (Some(Source::Folder(folder)), None) = (source, manifest.log) {

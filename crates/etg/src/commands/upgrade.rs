@@ -63,8 +63,8 @@ async fn restate_policies(store: &Store, manifest: &Manifest) -> Result<()> {
 
 /// A clause about each node and reader that may be running a release which does not know the newest version.
 async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Vec<String>> {
-    let credentials = Credentials { store_id: manifest.id, tls: args.cluster.tls()?, zone: None };
     let info = store.cluster_info::<ClusterInfo>().await?.unwrap_or_default();
+    let credentials = info.addresses.credentials(manifest, args.cluster.tls()?);
     let Addresses { collectors, assemblers, .. } = info.addresses;
     let nodes = [("collector", collectors), ("assembler", assemblers)].into_iter();
     let nodes = nodes.flat_map(|(role, addresses)| {
@@ -78,7 +78,7 @@ async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Ve
     let is_unseen = |it: &Probed| *it == Probed::OutOfReach || *it == Probed::Refused && !is_near;
     let location = &args.cluster.store.location;
     let is_alive = answers.iter().any(|it| is_unseen(&it.1))
-        && followers(store, location, credentials).await? != Followers::NotFound;
+        && followers(store, location, manifest, args.cluster.tls()?).await? != Followers::NotFound;
     let mut obstacles = Vec::from_iter(answers.iter().filter_map(|(name, answer)| match answer {
         Probed::Obstacle(reason) => Some(format!("{name} {reason}")),
         _ => (is_alive && is_unseen(answer)).then(|| {

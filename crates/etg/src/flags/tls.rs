@@ -7,6 +7,7 @@ use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use etg_rpc::grpc::Tls;
+use etg_store::Manifest;
 
 /// The file names are those of a Kubernetes TLS secret from cert-manager.
 pub const FILES: [&str; 3] = ["ca.crt", "tls.crt", "tls.key"];
@@ -19,6 +20,9 @@ pub struct TlsFlags {
     /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
+    /// Use mutual TLS with the store's own certificate, as the nodes of `etg up` do. Whoever can read the store can act as a node
+    #[arg(long, conflicts_with_all = ["tls", "no_tls"])]
+    pub store_tls: bool,
     /// Loaded once, so that replacing the certificates reaches all who use them.
     #[arg(skip)]
     loaded: OnceLock<Tls>,
@@ -31,6 +35,11 @@ impl TlsFlags {
             _ = self.loaded.set(Self::read(folder)?);
         }
         Ok(self.loaded.get().cloned())
+    }
+
+    /// The certificates of a node of the store with this `manifest`.
+    pub fn load_for(&self, manifest: &Manifest) -> Result<Option<Tls>> {
+        if self.store_tls { Ok(Some(Tls::of_store(manifest))) } else { self.load() }
     }
 
     pub fn folder(&self) -> Option<&Path> {
@@ -50,7 +59,7 @@ impl TlsFlags {
     /// callers.
     pub fn check_listen(&self, address: SocketAddr) -> Result<()> {
         ensure!(
-            address.ip().is_loopback() || self.tls.is_some() || self.no_tls,
+            address.ip().is_loopback() || self.tls.is_some() || self.store_tls || self.no_tls,
             "{address} is not loopback, so it needs --tls DIR; make one with `etg certs DIR`, or \
              give --no-tls on a network that you trust"
         );

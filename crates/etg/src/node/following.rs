@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use etg_core::{ReceiverReport, ReceiverState};
-use etg_rpc::grpc::Credentials;
+use etg_rpc::grpc::Tls;
 use etg_source::Files;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
@@ -48,7 +48,7 @@ impl Run<'_> {
     /// itself, the result is its lock, which must be held for the whole run.
     pub async fn guard(
         &self,
-        credentials: Credentials,
+        tls: Option<Tls>,
         on_unresponsive: OnUnresponsive,
     ) -> Result<Option<File>> {
         let folder = match self.location {
@@ -78,7 +78,7 @@ impl Run<'_> {
                 "a receiver is running, and this run would end its store; {remedy}, or stop it"
             );
         }
-        match followers(self.store, self.location, &credentials).await? {
+        match followers(self.store, self.location, self.manifest, tls).await? {
             Followers::Found => {
                 bail!(
                     "another run follows this store, and this run would end it; \
@@ -98,11 +98,12 @@ impl Run<'_> {
 pub async fn followers(
     store: &Store,
     location: &Location,
-    credentials: &Credentials,
+    manifest: &Manifest,
+    tls: Option<Tls>,
 ) -> Result<Followers> {
     Ok(match location {
         Location::Folder(folder) if is_marked(folder).await? => Followers::Found,
-        _ => Followers::ask(store, credentials).await?,
+        _ => Followers::ask(store, manifest, tls).await?,
     })
 }
 
@@ -111,7 +112,7 @@ pub async fn mark_assembler(location: &Location) -> Option<File> {
     mark(&assemblers_lock(location)?).await
 }
 
-/// Whether an assembler works for `store`, even one that cannot be reached from here.
+/// Whether an assembler holds the lock of `store`, or writes its heartbeat. That takes no way to its machine.
 pub async fn has_assembler(store: &Store, location: &Location) -> Result<bool> {
     match assemblers_lock(location) {
         Some(folder) => Ok(folder.try_exists()? && is_marked(&folder).await?),

@@ -131,7 +131,11 @@ impl NodeFlags {
     }
 
     pub fn credentials(&self, manifest: &Manifest) -> Result<Credentials> {
-        Ok(Credentials { store_id: manifest.id, tls: self.tls.load()?, zone: self.zone.clone() })
+        Ok(Credentials {
+            store_id: manifest.id,
+            tls: self.tls.load_for(manifest)?,
+            zone: self.zone.clone(),
+        })
     }
 
     /// Answers calls until the store says that all work is done.

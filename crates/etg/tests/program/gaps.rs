@@ -1002,6 +1002,30 @@ fn nor_beside_one_that_cannot_be_reached_from_here() {
 }
 
 #[test]
+fn nor_while_the_machine_of_an_assembler_gives_no_answer() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    send_and_await(&world, &mut up, &sender, 1);
+    stop(&world, up);
+    // A port with a full queue drops new connections, as a machine does that is cut off.
+    let silent = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    silent.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    silent.listen(0).unwrap();
+    let address = silent.local_addr().unwrap().as_socket().unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+    let info = serde_json::json!({"addresses": {"assemblers": [address], "collectors": []}});
+    fs::write(world.path("store/cluster-info"), etg_store::Envelope::of_json(&info).bytes())
+        .unwrap();
+    let parts = world.stored("part");
+    flip_a_bit(&world.stored("plan").pop().unwrap(), |bytes| bytes / 2);
+    let refusal = world.etg("accept-gap --store store").fails();
+    assert!(refusal.contains(&format!("may be running at {address}")), "{refusal}");
+    assert_eq!(world.stored("part"), parts);
+    world.etg("accept-gap --store store --assume-stopped").succeeds();
+    assert!(world.path("store/rewound").exists());
+}
+
+#[test]
 fn a_lost_low_watermark_is_written_again() {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, &format!("{SHORT} --retain 3s"));

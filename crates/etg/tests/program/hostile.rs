@@ -31,8 +31,9 @@ fn survives<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
 fn survives_insider<Kept: Send>(attack: impl Fn(&str, u64) -> Kept + Sync) {
     let world = World::new(2);
     Traffic::SMALL.append(&world, 0..20_000);
-    let mut up = world
-        .up_live("--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart");
+    let mut up = world.up_live(
+        "--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart --no-tls",
+    );
     world.await_traces(&mut up, 1);
 
     let store = Location::Folder(world.path("store")).open().unwrap().unwrap();

@@ -570,3 +570,24 @@ fn stopping_the_whole_cluster_drains_its_receivers() {
         assert!(has_reported_stop(&world));
     }
 }
+
+#[test]
+fn a_receiver_that_stops_while_senders_still_come_is_not_called_dead() {
+    let world = World::new(0);
+    let (_up, [leaving, _]) = start(&world, TWO_RECEIVERS);
+    send_error(&leaving);
+    leaving.signal(Signal::TERM);
+    wait_for("the end of the drain", || {
+        if let Ok(mut socket) = TcpStream::connect(&leaving.addr) {
+            _ = socket.write_all(&post(&request(99, 1))).and_then(|()| socket.read(&mut [0; 1024]));
+        }
+        (!leaving.is_alive()).then_some(())
+    });
+    assert!(!has_reported_stop(&world));
+    let status = world.await_status("the receiver's end", |status| {
+        status["receivers"][0]["state"] != "accepting" && status["warnings"][0].is_string()
+    });
+    assert_eq!(status["receivers"][0]["state"], "stopped");
+    assert!(!status.to_string().contains("is dead"), "{status}");
+    assert!(status["warnings"].to_string().contains("before its senders had left it"), "{status}");
+}

@@ -1,9 +1,19 @@
 //! What keeps a machine's other users from a cluster on it.
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::{MetadataExt, symlink};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
-use crate::harness::{World, span};
+use etg_core::{Bounds, Distance, Settings};
+use etg_rpc::grpc::{self, CallLimits, Credentials, Remote, Tls};
+use etg_rpc::protocol::{Answer, Call};
+use etg_rpc::{CallError, Node};
+use etg_store::{Location, Manifest};
+
+use crate::harness::{World, span, wait_for};
 
 #[test]
 fn a_new_store_is_closed_to_other_users() {
@@ -50,4 +60,54 @@ fn up_can_ask_callers_for_a_certificate() {
     up.runs_until("an answer", || status("--tls tls").contains("planning"));
     world.end_streams();
     world.assert_completes(&mut up);
+}
+
+#[test]
+fn a_stranger_at_the_port_of_a_dead_collector_gets_no_call_and_the_status_needs_no_certificate() {
+    let world = World::new(1);
+    let mut up = world.up_live("--collectors 2 --reach 0 --no-restart");
+    let dead = world.collectors().remove(0);
+    dead.signal(etg_harness::Signal::KILL);
+    let stranger = wait_for("the port", || TcpListener::bind(&dead.addr).ok());
+    world.append(0, span("a", 1, "pay", "error=1"));
+    // The stranger has the certificate of another store.
+    let settings = Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
+    let tls = Tls::of_store(&Manifest::new(1, Vec::new(), settings));
+    let store = Location::Folder(world.path("store")).open().unwrap().unwrap();
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let store_id = runtime.block_on(store.manifest()).unwrap().unwrap().id;
+    stranger.set_nonblocking(true).unwrap();
+    // Even with the store's ID, the stranger is refused by the nodes and not believed by them.
+    for tls in [None, Some(tls)] {
+        let credentials = Credentials { store_id, tls, zone: None };
+        runtime.block_on(async {
+            let living =
+                Remote::new(&world.collectors()[1].addr, &credentials, CallLimits::COLLECTOR);
+            assert!(living.unwrap().call(Call::Probe { is_leaving: false }).await.is_err());
+            let listener =
+                tokio::net::TcpListener::from_std(stranger.try_clone().unwrap()).unwrap();
+            let serving = grpc::serve(
+                listener,
+                Arc::new(MustNotBeCalled),
+                &credentials,
+                CallLimits::COLLECTOR,
+            );
+            assert!(tokio::time::timeout(Duration::from_secs(2), serving).await.is_err());
+        });
+        assert!(!WAS_CALLED.load(Relaxed));
+    }
+    world.await_traces(&mut up, 1);
+    assert!(world.status_text().contains("planning"));
+}
+
+static WAS_CALLED: AtomicBool = AtomicBool::new(false);
+
+struct MustNotBeCalled;
+
+#[async_trait::async_trait]
+impl Node for MustNotBeCalled {
+    async fn call(&self, _: Call) -> Result<Answer, CallError> {
+        WAS_CALLED.store(true, Relaxed);
+        Ok(Answer::Pinged)
+    }
 }

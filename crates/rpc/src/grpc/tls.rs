@@ -2,6 +2,10 @@
 
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
+use aws_lc_rs::signature::Ed25519KeyPair;
+use etg_store::Manifest;
+use rcgen::{CertificateParams, KeyPair};
 use tokio::sync::watch;
 use tonic::transport::{
     Certificate, ClientTlsConfig, Error as TransportError, Identity, Server, ServerTlsConfig,
@@ -34,6 +38,22 @@ impl Tls {
             authority: Certificate::from_pem(authority),
             identity: Identity::from_pem(certificate, key),
         }))
+    }
+
+    /// The store's own certificate, which is its own authority and never expires.
+    ///
+    /// Its key follows from the `manifest`. So just those can act as a node who can read the store, and there is no file to
+    /// copy, renew or lose.
+    pub fn of_store(manifest: &Manifest) -> Self {
+        let derive = || -> Result<Self, Box<dyn std::error::Error>> {
+            let secret = [manifest.id, manifest.node_secret].map(u64::to_be_bytes);
+            let seed = digest(&SHA256, secret.as_flattened());
+            let key = Ed25519KeyPair::from_seed_unchecked(seed.as_ref())?.to_pkcs8v1()?;
+            let key = KeyPair::try_from(key.as_ref())?;
+            let pem = CertificateParams::new([Self::NODE_NAME.into()])?.self_signed(&key)?.pem();
+            Ok(Self::new(pem.as_bytes(), pem.as_bytes(), key.serialize_pem().as_bytes()))
+        };
+        derive().expect("any 32 bytes make a key")
     }
 
     /// Uses the certificates of `other` for new connections, if they are usable. Connections that

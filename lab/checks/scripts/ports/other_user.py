@@ -6,7 +6,7 @@ The stranger then holds the ports and the folder's lock of a stopped cluster, wh
 import fcntl
 from rules import *
 
-up, decoder = Up(free_ports(), "--no-restart"), hpack.Decoder()
+up, decoder = Up(free_ports(), "--no-tls", "--no-restart"), hpack.Decoder()
 Canary(up).drain(0), until(lambda: up.output()[0], 60) or give_up("no trace came out")
 collector = up.nodes()["collector"]
 port = address(collector["addr"])[1]

@@ -7,6 +7,7 @@
 //!
 //! It gives something up only on evidence that it is gone. If it cannot look, it fails: see [`RebuildError`].
 
+mod assemblers;
 pub(super) mod freed;
 mod plans;
 mod stretches;
@@ -59,6 +60,9 @@ pub struct Args {
     /// Do not ask
     #[arg(long, short)]
     yes: bool,
+    /// Say that the assemblers are stopped whose machines cannot be reached from here
+    #[arg(long)]
+    assume_stopped: bool,
     /// Give up the parts that this unfinished window lacks, without trying to make them
     #[arg(long, value_name = "N")]
     window: Option<u64>,

@@ -6,17 +6,15 @@ use anyhow::{Context, Result, ensure};
 use etg_core::{Gap, Gaps, StreamPlan, WindowId};
 use etg_log::Log;
 use etg_source::{SourceError, open_one};
-use etg_status::Observer;
 use etg_status::words::several;
 use etg_store::{LostPlans, LostRun, StoreError, StoredPlan};
 use etg_stream::{Cursor, Interval, StreamId};
 
-use super::Search;
 use super::freed::freed_bytes;
 use super::stretches::Listed;
+use super::{Search, assemblers};
 use crate::commands::repair;
 use crate::flags::{EndFlags, Source};
-use crate::node::following;
 use crate::terminal::say;
 
 /// What the streams lack for making some windows again.
@@ -252,11 +250,8 @@ impl Search {
         if self.args.dry_run {
             return Ok(());
         }
-        let observer = Observer::new(self.store.clone(), self.manifest.clone(), None);
-        let is_running = observer.without_collectors().finds_an_assembler().await
-            || following::has_assembler(&self.store, &self.args.store.location).await?;
-        ensure!(!is_running, "nothing was given up; stop the assemblers first");
-        Ok(())
+        assemblers::check_stopped(&self.store, &self.args.store.location, self.args.assume_stopped)
+            .await
     }
 
     /// Whether the log of requests has no intact ID, or some file is missing.

@@ -19,7 +19,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use etg_core::Counts;
-use etg_rpc::grpc::Credentials;
 use etg_span::Format;
 use etg_status::Observer;
 use etg_store::{Location, Manifest, Store, StoreError};
@@ -78,7 +77,7 @@ pub struct Args {
     /// The consumer group whose offsets show the progress in a topic
     #[arg(long, value_name = "NAME", default_value = topic::GROUP_DEFAULT)]
     group: String,
-    /// Use mutual TLS between the nodes, to keep this machine's other users out. See `etg certs`
+    /// Use these certificates between the nodes. See `etg certs` [default: the store's own, or none with --no-tls]
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
     /// Leave a node dead when it dies. The others take over its work
@@ -126,8 +125,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     );
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
-    let credentials = Credentials { store_id: manifest.id, tls: tls.clone(), zone: None };
-    let _following = run.guard(credentials, OnUnresponsive::Refuse).await?;
+    let _following = run.guard(tls.clone(), OnUnresponsive::Refuse).await?;
     services.register_exporter(&store, &manifest).await?;
     let audit = tokio::spawn(report_lost_plan(store.clone()));
     let observer =
@@ -223,8 +221,14 @@ impl Args {
         };
         let retention = self.retention.words();
         let tls = file_flag("--tls", &self.tls)?;
-        let [for_collectors, for_assemblers] =
-            self.streams_flags()?.map(|flags| [flags, self.log.words(), tls.clone()].concat());
+        let between_nodes = match (&self.tls, self.services.access.no_tls) {
+            (Some(_), _) => tls.clone(),
+            (None, true) => vec!["--no-tls".into()],
+            (None, false) => vec!["--store-tls".into()],
+        };
+        let [for_collectors, for_assemblers] = self
+            .streams_flags()?
+            .map(|flags| [flags, self.log.words(), between_nodes.clone()].concat());
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {

@@ -42,7 +42,7 @@ pub struct ServiceFlags {
     #[command(flatten)]
     redaction: crate::flags::RedactionFlags,
     #[command(flatten)]
-    access: AccessFlags,
+    pub access: AccessFlags,
     #[command(flatten)]
     alerts: AlertFlags,
 }
