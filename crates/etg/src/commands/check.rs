@@ -10,6 +10,7 @@ use etg_rpc::Placement;
 use etg_rpc::grpc::{CallLimits, Credentials};
 use etg_rpc::protocol::Call;
 use etg_span::Format;
+use etg_status::ClusterInfo;
 use etg_store::Manifest;
 use etg_stream::StreamId;
 use futures::future::join_all;
@@ -170,7 +171,13 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
     let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
     let credentials = match stored {
-        Some((_, manifest)) => roles.assembler.node.credentials(&manifest)?,
+        Some((store, manifest)) => {
+            let (own, info) =
+                (roles.assembler.node.credentials(&manifest)?, store.cluster_info().await?);
+            // `etg up` gives its nodes the store's certificate without a word in the file.
+            let ClusterInfo { addresses, .. } = info.unwrap_or_default();
+            if own.tls.is_some() { own } else { addresses.credentials(&manifest, None) }
+        }
         None => Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None },
     };
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
