@@ -13,4 +13,7 @@ It told counted records from others by their requests, which it forgets after an
 
 **Tests.** `plans_after_a_rewind_count_although_a_kill_has_come_before_their_checkpoint` and `rewound_spans_count_once_although_their_requests_are_forgotten` in `span_metrics`, and the two cases.
 
-**What remains.** The one block that straddles that point still goes by its requests, in a file with a gap, and in part in a topic with holes in its offsets. Those of them that are over an hour old count twice.
+The one block that straddles that point went by its requests in a file with a gap, and in part in a topic with holes in its offsets. It is now cut [by its bytes](nh5-new-spans-at-counted-offsets.md) in a file, and by its positions in a topic.
+
+**What remains.** A partition with a gap has new positions, and with transactions its offsets count no records. As many records of that block as it has holes after the point then go by their requests, and count twice if they are over an hour old.
+A collector knows the offsets only of a block's chunks. There is no test, as the simulator has no rewinds with transactions.

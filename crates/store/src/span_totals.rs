@@ -52,6 +52,15 @@ pub struct CountedUntil {
     /// What `streams` was at some earlier times, oldest first. The requests of all later records are still remembered.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub earlier_streams: Vec<(LogicalTime, Vec<RestartPoint>)>,
+    /// When the latest counted request has ended, in seconds on its host's clock. Checkpoints before version 15 do not say.
+    #[serde(default)]
+    pub latest_end: Option<u32>,
+    /// What `latest_end` was at each of the times in `earlier_streams`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_latest_ends: Vec<(LogicalTime, u32)>,
+    /// No request that was counted before the places in `before_rewind` has ended later than this, if that is known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub latest_end_before_rewind: Option<u32>,
     /// The requests that are remembered, oldest first.
     pub requests: Vec<RequestList>,
 }

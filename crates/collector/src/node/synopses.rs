@@ -31,7 +31,7 @@ impl Collector {
     async fn visit_synopses(
         &self,
         wanted: &Synopses,
-        mut take: impl FnMut(Place, Synopsis) -> Result<usize, DecodeError> + Send,
+        mut take: impl FnMut(Place, &BlockIndex, Synopsis) -> Result<usize, DecodeError> + Send,
     ) -> Result<Option<Place>, CallError> {
         let (rules, started) =
             (etg_synopsis::rules(&wanted.error_rules, &wanted.analysis)?, Instant::now());
@@ -52,7 +52,7 @@ impl Collector {
                 if last_line.replace(line) != Some(line) && bytes > bytes_max {
                     return Ok(Some(place(line)));
                 }
-                bytes = take(place(line), Synopsis::decode(synopsis)?)?;
+                bytes = take(place(line), &cached.index, Synopsis::decode(synopsis)?)?;
             }
         }
         Ok(None)
@@ -68,7 +68,8 @@ impl Collector {
         let skipped_bytes = wanted.counted_bytes.unwrap_or(0);
         // A long record has several synopses. These are offsets into all their tallies, one after another.
         let (mut to_skip, mut counted_bytes, mut is_unfinished) = (skipped_bytes, 0, false);
-        let add = |place, synopsis: Synopsis| {
+        let mut starts = Vec::new();
+        let add = |place: Place, index: &BlockIndex, synopsis: Synopsis| {
             if requests.last().is_some_and(|(last, _)| *last != place) {
                 counted_bytes = 0;
             }
@@ -78,11 +79,12 @@ impl Collector {
             counted_bytes += synopsis.tally.len() - rest.len();
             is_unfinished |= !rest.is_empty();
             requests.push((place, synopsis.request));
-            Ok(tally.bytes() + size_of_val(&requests[..]))
+            starts.push(index.bytes_of(place.line).start);
+            Ok(tally.bytes() + size_of_val(&requests[..]) + size_of_val(&starts[..]))
         };
         let resume = self.visit_synopses(&wanted, add).await?;
         let (tally, unfinished) = (tally.encode().into(), is_unfinished.then_some(counted_bytes));
-        Ok(Answer::Counted(Counted { tally, requests, resume, skipped_bytes, unfinished }))
+        Ok(Answer::Counted(Counted { tally, requests, resume, skipped_bytes, unfinished, starts }))
     }
 
     pub(super) async fn list_triggers(&self, list: ListTriggers) -> Result<Answer, CallError> {
@@ -92,7 +94,7 @@ impl Collector {
         let policies = analyser.policies().ok_or(DecodeError("request"))?;
         let wants_times = slow.is_empty() && policies.slow_from_millis().is_some();
         let (mut traces, mut keys, mut times) = (Vec::new(), Vec::new(), TimesWriter::default());
-        let add = |place: Place, synopsis: Synopsis| {
+        let add = |place: Place, _: &BlockIndex, synopsis: Synopsis| {
             for trace in synopsis.traces(shard, secret) {
                 let (id, key) = (trace.id.to_otlp(), short_key(trace.key));
                 let is_triggered = match slow.binary_search_by_key(&key, |it| it.0) {

@@ -106,6 +106,50 @@ fn new_spans_count_after_a_rewind_although_they_stand_where_a_file_has_lost_coun
     assert_eq!(sum_of(&world, "calls_total"), 10);
 }
 
+/// Counts four spans, and leaves the store as it is an hour later, when their requests are forgotten. All plans are then lost.
+/// Returns the file's lines.
+fn count_and_forget(world: &World, flags: &str) -> Vec<String> {
+    let mut up = world.up_live(flags);
+    let lines = Vec::from_iter((1..=4).map(|trace| line(trace, "old", 1, json!([]))));
+    for (count, line) in (1..).zip(&lines) {
+        world.append(0, line);
+        up.runs_until("its count", || sum_of(world, "calls_total") == count);
+    }
+    world.kill_everything();
+    let lists = saved(world).into_iter().map(|it| it.0);
+    let lists = lists.filter(|it| it.extension().is_some_and(|it| it == "requests"));
+    lists.chain(world.stored("plan")).for_each(|it| fs::remove_file(it).unwrap());
+    lines
+}
+
+#[test]
+fn so_they_do_if_the_requests_of_the_lost_ones_are_forgotten() {
+    let (world, flags) =
+        (World::new(1), "--input otlp-json --reach 1 --collectors 1 --span-metrics");
+    let old = count_and_forget(&world, flags);
+    fs::write(world.stream(0), &old[0]).unwrap();
+    (5..=10).for_each(|trace| world.append(0, line(trace, "new", 5_000, json!([]))));
+    world.etg("accept-gap --store store --streams streams --yes").exits();
+    world.end_streams();
+    world.up(flags).succeeds();
+    assert_eq!(sum_of(&world, "calls_total"), 10);
+}
+
+/// The first line has become two, so that the counted lines have other positions, as they do behind a gap.
+#[test]
+fn rewound_spans_count_once_although_their_lines_are_numbered_anew() {
+    let (world, flags) =
+        (World::new(1), "--input otlp-json --reach 1 --collectors 1 --span-metrics");
+    let old = count_and_forget(&world, flags);
+    let blanks = " ".repeat(old[0].len() - 2) + "\n\n";
+    fs::write(world.stream(0), blanks + &old[1..].concat()).unwrap();
+    world.append(0, line(5, "new", 1, json!([])));
+    world.etg("accept-gap --store store --streams streams --yes").exits();
+    world.end_streams();
+    world.up(flags).succeeds();
+    assert_eq!(sum_of(&world, "calls_total"), 5);
+}
+
 #[test]
 fn spans_whose_totals_are_lost_count_as_uncounted() {
     let world = World::new(1);

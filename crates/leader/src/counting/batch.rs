@@ -20,7 +20,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
-use super::ledger::{Ledger, Setback};
+use super::ledger::{Ledger, OldRecords, Setback};
 
 const CALLS_AT_ONCE: usize = 4;
 const CALL_SLICES_MAX: usize = 1_024;
@@ -37,6 +37,8 @@ const GAP_PROBE_INTERVAL: Duration = Duration::from_secs(5);
 pub struct Piece {
     pub slice: Slice,
     pub indexed_by: NodeIncarnation,
+    /// See [`Ledger::old_records`].
+    pub old: OldRecords,
     /// They are known to be no copies, and are among the ledger's requests already.
     pub is_checked: bool,
     /// See [`Synopses::counted_bytes`]. It is 0 for all but the first piece of a queue.
@@ -53,7 +55,7 @@ impl Piece {
         let counted_bytes =
             if lines.start == self.slice.lines.start { self.counted_bytes } else { 0 };
         let slice = Slice { lines, ..self.slice };
-        Self { slice, indexed_by: self.indexed_by, is_checked: true, counted_bytes }
+        Self { slice, is_checked: true, counted_bytes, ..*self }
     }
 
     /// About how many spans it has.
@@ -159,6 +161,7 @@ impl Batch<'_> {
         let has_progress =
             counted.resume != Some(Place { slice: 0, line: pieces[0].slice.lines.start });
         if !has_progress
+            || counted.starts.len() != counted.requests.len()
             || counted.skipped_bytes != pieces[0].counted_bytes
             || !counted.requests.iter().map(|it| &it.0).chain(&counted.resume).all(is_asked)
         {
@@ -179,13 +182,18 @@ impl Batch<'_> {
         counted: Counted,
         tally: &Tally,
     ) -> Result<(), Setback> {
-        let (Counted { requests, resume, unfinished, .. }, mut ledger) =
+        let (Counted { requests, resume, unfinished, starts, .. }, mut ledger) =
             (counted, self.ledger.lock().await);
         let is_checked = |place: Place| pieces[place.slice as usize].is_checked;
+        let uncounted = requests.iter().zip(starts).filter(|&(&(place, request), start)| {
+            let is_old = pieces[place.slice as usize].old.contain(place.line, start);
+            is_checked(place) || !(is_old && ledger.was_counted(request))
+        });
+        let uncounted = Vec::from_iter(uncounted.map(|it| *it.0));
         let unchecked =
-            Vec::from_iter(requests.iter().filter(|it| !is_checked(it.0)).map(|it| it.1));
+            Vec::from_iter(uncounted.iter().filter(|it| !is_checked(it.0)).map(|it| it.1));
         let mut is_new = ledger.add_requests(self.store, self.plan, &unchecked).await?.into_iter();
-        let places = requests.iter().map(|it| it.0);
+        let places = uncounted.iter().map(|it| it.0);
         let mut originals =
             Vec::from_iter(places.filter(|&it| is_checked(it) || is_new.next() == Some(true)));
         let mut again = Vec::new();

@@ -6,7 +6,8 @@
 //!
 //! After a rewind, the plans list records again that were counted. Their offsets do not prove that, because the crash that cost
 //! the plans may have cost a stream its end too, and other records then stand at those offsets. So the records of the last
-//! 40 minutes or more go by their requests, like any copies. Only older records, whose requests may be forgotten, go by their offsets.
+//! 40 minutes or more go by their requests, like any copies. Only older records, whose requests may be forgotten, go by their offsets, and
+//! only if they have ended no later than the newest request that had been counted up to there.
 
 use etg_core::{BlockEntry, Gaps, Plan, RestartPoint, StreamPlan, WindowId};
 use etg_metrics::Totals;
@@ -47,6 +48,25 @@ pub enum Setback {
     Spill(#[from] std::io::Error),
 }
 
+/// The first records of a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OldRecords {
+    /// So many records.
+    Lines(u64),
+    /// The records that begin within so many bytes.
+    Bytes(u64),
+}
+
+impl OldRecords {
+    /// Whether they include the record number `line`, which begins at the byte `start` of the block.
+    pub fn contain(self, line: u32, start: u32) -> bool {
+        match self {
+            Self::Lines(count) => u64::from(line) < count,
+            Self::Bytes(count) => u64::from(start) < count,
+        }
+    }
+}
+
 /// The newest checkpoint, and all that has been counted since.
 pub struct Ledger {
     /// Its lists have all requests but the newest.
@@ -56,50 +76,75 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    /// Reads the newest checkpoint of a store that has these `gaps`.
-    pub async fn load(store: &Store, gaps: &Gaps, memory_bytes: usize) -> Result<Self, Setback> {
-        let (mut until, totals) = store.resume_counting().await?.unwrap_or_default();
+    /// Reads the newest checkpoint of a store that has these `gaps`. It cannot have counted the plans from `new_from` on.
+    pub async fn load(
+        store: &Store,
+        gaps: &Gaps,
+        new_from: Option<WindowId>,
+        memory_bytes: usize,
+    ) -> Result<Self, Setback> {
+        let first =
+            || (CountedUntil { latest_end: Some(0), ..Default::default() }, Totals::default());
+        let (mut until, totals) = store.resume_counting().await?.unwrap_or_else(first);
         // Windows that are planned anew are gone through again, as they may list other records than the old ones.
         let planned_below = store.latest_window().await?.map_or(WindowId(0), WindowId::next);
         let rewinds = gaps.0.iter().skip(until.gaps).filter_map(|it| it.rewinds_to);
-        let valid_below = rewinds.fold(planned_below, Ord::min);
+        let valid_below = rewinds.chain(new_from).fold(planned_below, Ord::min);
         if until.earlier_streams.is_empty() {
             until.earlier_streams.push((LogicalTime(0), until.streams.clone()));
+            until.earlier_latest_ends.extend(until.latest_end.map(|it| (LogicalTime(0), it)));
         }
         if valid_below < until.window {
             until.window = valid_below;
-            let remembered_from = match has_all_requests(store, &until).await? {
-                true => &until.earlier_streams[0].1,
-                false => &until.streams,
+            let (noted_at, oldest) = &until.earlier_streams[0];
+            let noted_end = until.earlier_latest_ends.first().filter(|it| it.0 == *noted_at);
+            let (remembered_from, latest_end) = match has_all_requests(store, &until).await? {
+                true => (oldest, noted_end.map(|it| it.1)),
+                false => (&until.streams, until.latest_end),
             };
             let ends = &mut until.before_rewind;
+            let earlier_end =
+                if ends.is_empty() { Some(0) } else { until.latest_end_before_rewind };
+            let latest_end = latest_end.zip(earlier_end).map(|(now, earlier)| now.max(earlier));
             ends.resize(ends.len().max(remembered_from.len()), RestartPoint::default());
             for (end, &counted) in ends.iter_mut().zip(remembered_from) {
                 *end = std::cmp::max_by_key(*end, counted, |it| it.offset);
             }
+            until.latest_end_before_rewind = latest_end;
             until.earlier_streams = vec![(LogicalTime(0), until.before_rewind.clone())];
+            until.earlier_latest_ends = Vec::from_iter(latest_end.map(|it| (LogicalTime(0), it)));
         }
         until.gaps = until.gaps.max(gaps.0.len());
         Ok(Self { until, totals, requests: Requests::new(memory_bytes) })
     }
 
-    /// How many of the first records of `entry` are known to have been counted before a rewind. Of any further ones, their
-    /// requests tell that.
-    pub fn counted_records(&self, entry: &BlockEntry, manifest: &Manifest, gaps: &Gaps) -> u64 {
+    /// Which of the first records of `entry` stand where records were counted before a rewind.
+    pub fn old_records(&self, entry: &BlockEntry, manifest: &Manifest, gaps: &Gaps) -> OldRecords {
         let block = &entry.indexed.block;
         let (records, end) = (block.counts.positions, block.end.end().offset);
         // A log of requests may use the numbers of lost segments again, and keeps no request for longer than it is remembered.
         let counted = self.until.before_rewind.get(block.stream.index());
-        match counted.filter(|it| manifest.log.is_none() && block.start.offset < it.offset) {
-            None => 0,
-            Some(counted) if end <= counted.offset => records,
-            Some(counted) if manifest.has_record_offsets() => {
-                records.saturating_sub(end - counted.offset)
-            }
-            // A file's lines may be numbered anew once some of it is given up.
-            Some(_) if gaps.of(block.stream).next().is_some() => 0,
-            Some(counted) => counted.position.0.saturating_sub(entry.first.0).min(records),
+        let Some(counted) =
+            counted.filter(|it| manifest.log.is_none() && block.start.offset < it.offset)
+        else {
+            return OldRecords::Lines(0);
+        };
+        if end <= counted.offset {
+            OldRecords::Lines(records)
+        } else if manifest.topic.is_none() {
+            OldRecords::Bytes(counted.offset - block.start.offset)
+        } else if gaps.of(block.stream).next().is_none() {
+            OldRecords::Lines(counted.position - entry.first)
+        } else {
+            // Positions are numbered anew once some of a partition is given up.
+            OldRecords::Lines(records.saturating_sub(end - counted.offset))
         }
+    }
+
+    /// Whether a `request` among the [old records](Self::old_records) was counted. One that has ended after all counted ones is
+    /// new, and has taken the place of a record that its stream has lost.
+    pub fn was_counted(&self, request: RequestId) -> bool {
+        self.until.latest_end_before_rewind.is_none_or(|it| request.ended_seconds <= it)
     }
 
     /// Whether the totals begin anew, as the last two checkpoints are damaged.
@@ -116,6 +161,8 @@ impl Ledger {
     ) -> Result<Vec<bool>, Setback> {
         let mut sorted = ids.to_vec();
         sorted.sort_unstable();
+        let newest_end = sorted.last().map_or(0, |it| it.ended_seconds);
+        self.until.latest_end = self.until.latest_end.map(|it| it.max(newest_end));
         let lists = Vec::from_iter(self.until.requests.iter().filter(|it| it.may_have(&sorted)));
         let unread = lists.iter().copied().filter(|it| !self.requests.has_run(it.checksum));
         let mut reads = stream::iter(Vec::from_iter(unread.cloned()))
@@ -145,8 +192,12 @@ impl Ledger {
         let earlier = &mut self.until.earlier_streams;
         if earlier.last().is_none_or(|it| plan.indexed_until.since(it.0) >= ENDS_INTERVAL_MILLIS) {
             earlier.push((plan.indexed_until, self.until.streams.clone()));
+            let latest_end = self.until.latest_end.map(|it| (plan.indexed_until, it));
+            self.until.earlier_latest_ends.extend(latest_end);
         }
-        earlier.retain(|it| plan.indexed_until.since(it.0) <= ENDS_AGE_MILLIS_MAX);
+        let is_recent = |time| plan.indexed_until.since(time) <= ENDS_AGE_MILLIS_MAX;
+        earlier.retain(|it| is_recent(it.0));
+        self.until.earlier_latest_ends.retain(|it| is_recent(it.0));
         self.until.is_counting = plan.settings.analysis.span_metrics.is_some();
         self.until.next_revision = plan.revision.number + 1;
     }
@@ -241,7 +292,7 @@ mod tests {
     async fn count_for_three_hours(patience_seconds: u64) -> (Arc<InMemory>, Plan) {
         let objects = Arc::new(InMemory::new());
         let store = Store::new(objects.clone());
-        let mut ledger = Ledger::load(&store, &Gaps::default(), 1 << 20).await.unwrap();
+        let mut ledger = Ledger::load(&store, &Gaps::default(), None, 1 << 20).await.unwrap();
         let mut plan = Plan::empty(WindowId(0), Settings::new(Bounds::lines(0), Vec::new()), 1);
         plan.settings.senders.patience_millis = 1_000 * patience_seconds;
         for second in (0..=10_800).step_by(3) {
@@ -266,9 +317,11 @@ mod tests {
     async fn after_a_rewind_only_old_records_go_by_their_offsets_and_all_others_are_remembered() {
         let (objects, plan) = count_for_three_hours(60).await;
         let store = Store::new(objects);
-        let mut ledger = Ledger::load(&store, &Gaps::default(), 1 << 20).await.unwrap();
+        let mut ledger = Ledger::load(&store, &Gaps::default(), None, 1 << 20).await.unwrap();
         let trusted_below = ledger.until.before_rewind[0].offset;
         assert!((7_200..=8_400).contains(&trusted_below), "{trusted_below}");
+        assert!(requests(trusted_below).iter().all(|&it| ledger.was_counted(it)));
+        assert!(!ledger.was_counted(requests(trusted_below + 1)[0]));
         let copies = Vec::from_iter((trusted_below..=10_800).step_by(3).flat_map(requests));
         assert!(!ledger.add_requests(&store, &plan, &copies).await.unwrap().contains(&true));
     }
@@ -279,7 +332,7 @@ mod tests {
             let (objects, plan) = count_for_three_hours(patience_seconds).await;
             assert!(objects.list(None).count().await as u64 <= age_seconds / 60 + 8);
             let store = Store::new(objects);
-            let mut ledger = Ledger::load(&store, &Gaps::default(), 1 << 20).await.unwrap();
+            let mut ledger = Ledger::load(&store, &Gaps::default(), None, 1 << 20).await.unwrap();
             let copies = requests(10_800 - age_seconds);
             assert_eq!(ledger.add_requests(&store, &plan, &copies).await.unwrap(), [false; 2]);
             assert_eq!(lists_at_hand(&ledger), 1);

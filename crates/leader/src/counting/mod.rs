@@ -34,7 +34,7 @@ use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use self::batch::{Batch, Piece};
-use self::ledger::{Ledger, Setback};
+use self::ledger::{Ledger, OldRecords, Setback};
 use crate::driver::{Driver, Performed};
 
 /// Each round costs a sum from every collector, and two objects. Collectors keep a block's index for twice as long anyway.
@@ -51,8 +51,10 @@ impl Driver<'_> {
     /// Counts the spans of each plan that asks for it. Never returns.
     pub async fn count_spans(&self) -> Performed {
         let (mut is_ordered, warnings) = (false, Throttle::new(1, Duration::from_secs(60)));
+        // This leader's own plans may take the numbers of lost ones before the checkpoint is read.
+        let mut own_from = Some(self.with_planner(|it| it.stored_windows()));
         loop {
-            let Err(setback) = self.count_from_checkpoint(&mut is_ordered).await;
+            let Err(setback) = self.count_from_checkpoint(&mut is_ordered, &mut own_from).await;
             match setback {
                 Setback::Filled => is_ordered = true,
                 Setback::Store(_) | Setback::Spill(_) if warnings.allows() => {
@@ -71,10 +73,15 @@ impl Driver<'_> {
         }
     }
 
-    async fn count_from_checkpoint(&self, is_ordered: &mut bool) -> Result<Infallible, Setback> {
+    async fn count_from_checkpoint(
+        &self,
+        is_ordered: &mut bool,
+        own_from: &mut Option<WindowId>,
+    ) -> Result<Infallible, Setback> {
         let (store, gaps) = (&self.assembler.store, self.gaps.lock().unwrap().clone());
         self.await_revision(0).await?;
-        let mut ledger = Ledger::load(store, &gaps, self.assembler.limits.set_bytes).await?;
+        let mut ledger =
+            Ledger::load(store, &gaps, *own_from, self.assembler.limits.set_bytes).await?;
         loop {
             if !ledger.until.is_counting {
                 let revision = self.await_revision(ledger.until.next_revision).await?;
@@ -87,7 +94,11 @@ impl Driver<'_> {
             self.with_planner(|it| it.on_counted(Some(ledger.until.streams.clone())));
             *self.counted_below.lock().unwrap() = Some(ledger.until.window);
             let plan = self.count_until_due(&mut ledger, is_ordered).await?;
-            ledger.save(store, &plan).await?;
+            let saved = ledger.save(store, &plan).await;
+            if matches!(saved, Ok(()) | Err(Setback::Overtaken)) {
+                *own_from = None;
+            }
+            saved?;
         }
     }
 
@@ -210,20 +221,19 @@ impl Driver<'_> {
             ledger.totals.configure(settings);
             for entry in listing.blocks.iter().filter(|it| it.indexed.block.counts.spans > 0) {
                 let (block, indexed_by) = (entry.indexed.block, entry.indexed.indexed_by);
-                let counted = ledger.counted_records(entry, &self.assembler.manifest, &gaps);
-                let lines = counted as u32..block.counts.positions as u32;
-                if lines.is_empty() {
-                    continue;
-                }
+                let old = ledger.old_records(entry, &self.assembler.manifest, &gaps);
+                let lines = 0..block.counts.positions as u32;
                 let slice = Slice { block, lines, listed_in: plan.window };
                 if ledger.totals.since_millis == 0 {
                     ledger.totals.since_millis = entry.indexed.indexed_at_millis;
                 }
                 match gaps.has_lost(&block) || listing.is_stand_in && entry.is_blank() {
+                    true if old == OldRecords::Lines(block.counts.positions) => {}
                     true => ledger.totals.uncounted_spans += block.counts.spans,
                     false => pieces.push(Piece {
                         slice,
                         indexed_by,
+                        old,
                         is_checked: false,
                         counted_bytes: 0,
                     }),
