@@ -1,6 +1,6 @@
 # 620. A root that is sent again hides that its trace began before the lookback
 
-**Status:** fixed for receivers, under heavy traffic from version 14 on. Fixed for files and Kafka below about 1,100 spans a second
+**Status:** fixed within the senders' patience
 
 **How it showed.** With `--lookback 20s` and a log that holds less, errors came 30 s after their other spans, and a fifth of all requests were sent again up to 20 s later.
 Of 9,258 failing traces, 38 had their root and their error, lacked other acknowledged spans, and had no mark. At c4ec0c4 it was 21 of 9,212. With a roomy log and 2% of copies, none did.
@@ -28,8 +28,11 @@ So in version 14, a trace that began before the oldest postings, but within the 
 
 Files and Kafka now keep up to 4M postings for the patience too, which is an hour by default.
 
-**Not covered.** In files and Kafka, a root that is written again after the postings of its trace have gone: over an hour beyond the lookback, or over five minutes and 4M spans.
-Without those postings, it has the same bytes and entry times as the root of a whole trace that is replayed. So the rule of version 14 would mark every replay, and only more postings can tell the two apart.
+Beyond that, the rule of version 14 was at first left out there, as it would mark every replay. But all spans of a replayed trace are old, and a trace that fails now has a fresh one. So since version 15 the rule holds for files and Kafka too, for a trace with a span that has ended within the lookback.
+At 200,000 spans a second, a root that was written again after 40 s had no mark before that. The test is `otlp::a_root_that_is_written_again_after_heavy_traffic_does_not_hide_a_loss`.
+
+**Not covered.** A root that is written again over a patience after the postings of its trace have gone. It has the same bytes and entry times as a prompt root on a host whose clock is that far behind, as after a wrong time zone.
+To mark it would mark every trace of such a host, so only more postings can tell the two apart, which a longer `--sender-patience` keeps. `nor_does_one_that_is_written_again_after_the_senders_patience` is expected to fail.
 
 The outside check still finds some of these traces waiting for up to 11.5 s (16 of 9,267). They are marked. They seem to await a callee whose span has left the lookback, until that peer is excused.
 

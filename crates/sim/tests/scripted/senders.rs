@@ -362,6 +362,18 @@ fn a_root_that_is_sent_again_many_lookbacks_later_does_not_hide_what_its_trace_h
     }
 }
 
+/// Postings are kept for the patience of a minute. A root on a clock that is three minutes behind has the same times.
+#[test]
+fn nor_does_one_that_is_written_again_after_the_senders_patience() {
+    let step = || SdkSpan::new(Role::Internal).child_of(0);
+    let root = SdkSpan::new(Role::Server).enters(0, 20.0).enters(0, 190.0);
+    let trace = [root, step().enters(1, 20.0), step().failed().enters(1, 195.0)];
+    let script = Script::files(2).reach_seconds(5.0).hold_seconds(10.0).lookback_seconds(15.0);
+    let script = script.declares(|it| it.patience_millis = 60_000).sdk_trace(&trace);
+    let marked = with_traces(script, 4.0, 200.0).check().counts.possibly_incomplete;
+    assert_eq!(marked, 1, "the trace is partial and has no mark");
+}
+
 /// The log holds the lookback of this traffic, but affords postings for only about a minute more.
 #[test]
 fn nor_does_one_whose_postings_have_given_way_to_heavy_traffic() {
