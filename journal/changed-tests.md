@@ -1125,3 +1125,8 @@ An independent check read this: only the setup is retried, and every demand afte
 ## TLS by default under `etg up`
 
 The tests in `hostile::`, and the checks `ports/node_headers.py` and `ports/other_user.py`, speak HTTP/2 to a node's port. They now give `etg up` the flag `--no-tls`, as their messages would otherwise end at the handshake. Their demands are unchanged.
+## Records with a vast name
+
+A span's name of over 16 MiB is now cut, and no longer costs its record. Three tests had used such a span to get a record that is skipped. They now use 16 MiB of garbage, and demand the same:
+`otlp::what_is_bad_is_reported_and_stops_nothing`, `unusable_input::a_record_that_is_skipped_marks_the_traces_near_it_and_shows_in_the_status` and `kafka::reading::a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status`.
+`shorten::tests::a_request_that_is_cut_off_or_has_a_vast_name_is_refused` has lost its second half to `a_vast_name_or_key_is_cut`. The reference no longer skips a record for a name or for its number of spans.

@@ -1,6 +1,6 @@
 # 901. A record of over 16 MiB loses its spans
 
-**Status:** fixed, except for a record of over a million spans or 300,000 errors
+**Status:** fixed, except for a record of over a million spans or 300,000 errors under a reach in lines
 
 **How it showed.** A Collector's full batch of 8,192 spans with 2 kB each is one record of 17 MB. Since [504](504-skipped-record-marks-nothing.md) it marked the traces near it. But its spans were in no output, and a trace whose only error was there was missing.
 
@@ -12,7 +12,7 @@ A Kafka record of that size was at first still skipped. Now it is copied to a te
 
 **A single span of that size** still cost its whole record, with the errors of all other spans in it. Every buffer from the collector to the exporter holds a span whole, and the smallest budget has room for one of 16 MiB.
 So a piece that is too long is now read through a filter that cuts its values (`otlp/src/shorten`), as an SDK's limits would. The mildest of four limits that leaves 8 MiB is taken. An entry of the index marks each trace in that piece.
-Names and keys are not cut, as groups, metrics and rules go by them. The filter runs again for each pull, which keeps no copy in memory.
+Names and keys were at first not cut, as groups, metrics and rules go by them. That lost the whole record for one such span, so they now keep at least 4 KiB, and a fifth limit drops attributes. The filter runs again for each pull, which keeps no copy in memory.
 
 A long line that shares its Kafka record is now copied by itself, and the block before it ends within that record.
 
@@ -27,6 +27,15 @@ A long line that shares its Kafka record is now copied by itself, and the block 
 
 A long record may now have a million spans, and a new block 300,000 errors. Indexing it again has no limit on errors, as the rules may have changed.
 
-**Not covered.** A record beyond those limits or of over 1 GiB, or with a name of megabytes, is still skipped, named in the status, and marks the traces near it.
+**Beyond those limits.** With a reach in time, positions bear on nothing but the order of ties. So there a record now makes a block for each 100,000 spans or so, and a cursor says how many of its pieces were read.
+Each block finds the pieces anew, which takes one scan of the record. A record of under 16 MiB with over 300,000 tiny spans was skipped too, and now takes the way of the long ones.
+
+| Option under a reach in lines | Why not, on paper |
+|---|---|
+| Divide it all the same | The stream's later positions shift for good. A producer that uses its whole reach then gets partial traces without a mark, which is worse than a loss that is named |
+| Mark all later traces, as after a gap | One batch would mark the store for life |
+| Let several blocks share a position | Plans, the window rule and slices all take a position to lie in one block |
+
+**Not covered.** Under a reach in lines such a record is still skipped, named in the status, and marks the traces near it. So is any of over 1 GiB. `with_a_reach_in_lines_a_record_may_have_over_a_million_spans` is expected to fail.
 
 **Tests.** `program`: `otlp::a_record_of_over_16_mib_loses_no_span_and_takes_one_position` and the one after it, and `kafka::reading::a_record_of_over_16_mib_that_has_many_spans_loses_none`, `giant_spans`, `kafka::reading::a_long_line_is_read_between_others_of_its_record`, `shorten` in `etg-otlp`, and the check 901.

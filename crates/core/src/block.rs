@@ -96,6 +96,11 @@ impl Block {
         Interval { stream: self.stream, from: self.start, until: self.end.end() }
     }
 
+    /// Whether it has only some of the spans of a record that [makes several blocks](Framing::InsideDividedRecord).
+    pub fn is_share(&self) -> bool {
+        self.start.pieces_read() > 0 || self.end.pieces_read() > 0
+    }
+
     /// Which of its lines or records lie at `positions`, if any do, given that it starts at `first`.
     pub fn lines_at(&self, first: Position, positions: &Positions) -> Option<Range<u32>> {
         let line = |at: Position| (at - first).min(self.counts.positions) as u32;

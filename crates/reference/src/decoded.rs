@@ -10,7 +10,6 @@ pub struct Decoded<'a> {
     pub trace_id: String,
     pub start_ns: u64,
     pub status_code: i32,
-    pub name_bytes: usize,
     pub attributes: Vec<(Vec<u8>, Value)>,
 }
 

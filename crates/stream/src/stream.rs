@@ -105,9 +105,19 @@ impl Cursor {
         self.framing == Framing::Ended
     }
 
+    /// How many pieces of the record at the cursor are in earlier blocks.
+    pub fn pieces_read(&self) -> usize {
+        if let Framing::InsideDividedRecord { pieces_read } = self.framing {
+            pieces_read as usize
+        } else {
+            0
+        }
+    }
+
     /// The smallest end that the stream must have had for reading to get here.
     pub fn end(&self) -> StreamEnd {
-        let offset = self.offset.saturating_add(u64::from(self.skip_bytes > 0));
+        let is_within_record = self.skip_bytes > 0 || self.pieces_read() > 0;
+        let offset = self.offset.saturating_add(u64::from(is_within_record));
         StreamEnd { offset, is_final: self.has_ended() }
     }
 }
@@ -133,6 +143,11 @@ pub enum Framing {
     AfterFragment {
         /// How far it is back to the start of that line or record.
         bytes: u32,
+    },
+    /// An OTLP record starts here that has too many spans for one block, and earlier blocks have its first pieces.
+    InsideDividedRecord {
+        /// How many pieces those blocks have.
+        pieces_read: u32,
     },
 }
 

@@ -7,7 +7,7 @@ use etg_span::Format;
 use prost::Message;
 
 use crate::harness::World;
-use crate::otlp::span;
+use crate::otlp::{record, span};
 
 fn attribute(key: &str, text: String) -> KeyValue {
     let value = Some(AnyValue { value: Some(any_value::Value::StringValue(text)) });
@@ -71,4 +71,53 @@ fn a_span_of_over_16_mib_is_output_with_its_values_cut_and_its_trace_marked() {
         let verdict = String::from_utf8(verdict).unwrap();
         assert!(verdict.contains("2 traces with a span of over 16 MiB"), "{verdict}");
     }
+}
+
+#[test]
+fn a_span_with_a_vast_name_or_key_is_output_with_that_cut() {
+    let (world, format, vast) = (World::new(1), Format::OtlpProto, "x".repeat(17 << 20));
+    let keyed = Span { attributes: vec![attribute(&vast, "v".into())], ..span(2, 1, "op", true) };
+    world.append(0, record(format, &[span(1, 1, &vast, true), keyed, span(3, 1, "op", true)]));
+    world.up(&format!("--input {format} --collectors 1 --memory 64MiB")).succeeds();
+    let marks = world.etg("cat --store store --format items").succeeds().stderr();
+    let is_marked = |trace: u8| marks.contains(&format!("{trace:032x} is possibly incomplete"));
+    assert_eq!([1, 2, 3].map(is_marked), [true, true, false]);
+    assert_eq!(world.json("status")["counts"]["traces"], 3);
+    world.etg("verify --streams streams --store store").succeeds();
+}
+
+/// Runs a record of so many `spans`, of which one in `one_fails_in` fails, and a small one after it. Each trace has a span
+/// in either half of the record.
+fn assert_dense_record_is_output(spans: u128, one_fails_in: u128, flags: &str) {
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let one = |number: u128| {
+        let trace = 1 + number % (spans / 2);
+        span(trace, 1 + (number / (spans / 2)) as u64, "", trace.is_multiple_of(one_fails_in))
+    };
+    world.append(0, record(format, &Vec::from_iter((0..spans).map(one))));
+    world.append(0, record(format, &[span(u128::MAX, 1, "after", true)]));
+    world.up(&format!("--input {format} --collectors 1 {flags}")).succeeds();
+    let traces = (spans / 2 / one_fails_in + 1) as u64;
+    assert_eq!(world.json("status")["counts"]["traces"], traces, "the record is skipped");
+    world.etg("verify --streams streams --store store").succeeds();
+}
+
+#[test]
+fn a_short_record_may_have_over_300_000_spans() {
+    assert_dense_record_is_output(310_000, 1_000, "--memory 64MiB");
+}
+
+#[test]
+fn with_a_reach_in_time_a_record_may_have_over_a_million_spans() {
+    assert_dense_record_is_output(1_200_000, 1_000, "--memory 64MiB --reach-time 300ms --hold 0s");
+}
+
+#[test]
+fn with_a_reach_in_time_a_record_may_have_over_300_000_errors() {
+    assert_dense_record_is_output(310_000, 1, "--reach-time 300ms --hold 0s");
+}
+
+#[test]
+fn with_a_reach_in_lines_a_record_may_have_over_a_million_spans() {
+    assert_dense_record_is_output(1_200_000, 1_000, "--memory 64MiB");
 }

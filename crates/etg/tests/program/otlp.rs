@@ -55,6 +55,11 @@ pub fn record(format: Format, spans: &[Span]) -> Vec<u8> {
     framed(format, &request(format, spans))
 }
 
+/// A record of over 16 MiB that cannot be divided into spans.
+pub fn garbled_giant(format: Format) -> Vec<u8> {
+    framed(format, &vec![0x0f; RECORD_BYTES_MAX + 1])
+}
+
 /// A record of exactly `bytes`, nearly all in the name of one failing span, and hard to compress.
 /// The name depends on `seed`.
 pub fn giant_record(format: Format, trace: u128, seed: u64, bytes: usize) -> Vec<u8> {
@@ -189,7 +194,7 @@ fn what_is_bad_is_reported_and_stops_nothing() {
         let whole = request(format, &[span(1, 1, "in a broken record", true)]);
         world.append(0, framed(format, &[&whole[..], b"\x0f"].concat()));
         world.append(0, record(format, &[span(0, 1, "no ID", true), span(1, 2, "good", true)]));
-        world.append(0, giant_record(format, 1, 1, RECORD_BYTES_MAX + 1));
+        world.append(0, garbled_giant(format));
         world.append(0, record(format, &[span(1, 3, "after", false)]));
         world.append(0, &framed(format, &whole)[..20]);
         let log = world.up(&format!("--input {format} --collectors 2")).succeeds().stderr();
@@ -526,4 +531,41 @@ fn a_capture_of_real_services() {
         traces.iter().map(Value::to_string).collect::<std::collections::BTreeSet<_>>()
     };
     assert!(sorted(verified(&again)) == sorted(traces));
+}
+
+/// The postings of 4 million spans are kept, and 12 million lie between the two copies. The second trace is replayed whole.
+#[test]
+fn a_root_that_is_written_again_after_heavy_traffic_does_not_hide_a_loss() {
+    let (world, format) = (World::new(1), Format::OtlpProto);
+    let now = |trace, id: u8, fails| {
+        let nanos = std::time::UNIX_EPOCH.elapsed().unwrap().as_nanos() as u64;
+        let parent_span_id = if id > 1 { vec![1; 8] } else { Vec::new() };
+        Span {
+            span_id: vec![id; 8],
+            parent_span_id,
+            end_time_unix_nano: nanos,
+            ..span(trace, nanos, "op", fails)
+        }
+    };
+    let mut up =
+        world.up_live(&format!("--input {format} --collectors 2 --reach-time 300ms --lookback 1s"));
+    let (filler, mut records) = (record(format, &vec![span(9, 0, "", false); 100_000]), 0);
+    let mut write_traffic = |rounds| {
+        for _ in 0..rounds {
+            world.append(0, [&filler[..], &record(format, &[now(8, 1, false)])].concat());
+            records += 100_001;
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        world.await_status("the traffic", |it| it["counts"]["spans"].as_u64() >= Some(records));
+    };
+    write_traffic(10);
+    let (root, replayed) = (now(1, 1, false), now(2, 1, true));
+    world.append(0, record(format, &[root.clone(), now(1, 2, false)]));
+    write_traffic(120);
+    world.append(0, record(format, &[root, now(1, 3, true), replayed]));
+    world.end_streams();
+    up.succeeds();
+    let marks = world.etg("cat --store store --format items").succeeds().stderr();
+    let is_marked = |trace: u8| marks.contains(&format!("{trace:032x} is possibly incomplete"));
+    assert_eq!([1, 2].map(is_marked), [true, false]);
 }

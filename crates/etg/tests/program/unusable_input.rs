@@ -7,7 +7,7 @@ use etg_span::Format;
 
 use crate::harness::{Sender, World};
 use crate::hold::{cat, exception};
-use crate::otlp::{giant_record, record, span};
+use crate::otlp::{garbled_giant, giant_record, record, span};
 
 const PROTOBUF: Format = Format::OtlpProto;
 const REACHES: [&str; 2] = ["--reach 5", "--reach-time 300ms --lookback 1s --hold 0s"];
@@ -85,7 +85,7 @@ fn a_record_that_is_skipped_marks_the_traces_near_it_and_shows_in_the_status() {
     {
         let world = World::new(1);
         world.append(0, record(format, &[span(1, 1, "failing", true)]));
-        world.append(0, giant_record(format, 1, 1, (16 << 20) + 1));
+        world.append(0, garbled_giant(format));
         let mut up = world.up_live(&format!("--input {format} --collectors 1 {reach}"));
         world.await_warning("1 record of stream s00.log could not be used");
         world.end_streams();

@@ -7,35 +7,40 @@ use etg_span::otlp::RECORD_BYTES_MAX;
 /// The largest result. It leaves room for a record's framing, and for what exporters add.
 pub const BYTES_MAX: usize = RECORD_BYTES_MAX / 2;
 
+/// Names, keys and other texts that are no values keep at least this much, as groups, metrics and rules go by them.
+const NAME_BYTES_MIN: usize = 4 << 10;
+
 /// How much of each value is kept.
 #[derive(Clone, Copy, Debug)]
 pub struct ValueLimits {
     pub(super) text_bytes: usize,
     pub(super) list_elements: usize,
+    pub(super) attributes: usize,
 }
 
 impl ValueLimits {
     /// The limits to try, the mildest first.
-    pub const ALL: [Self; 4] = [
-        Self { text_bytes: 1 << 20, list_elements: usize::MAX },
-        Self { text_bytes: 16 << 10, list_elements: usize::MAX },
-        Self { text_bytes: 4 << 10, list_elements: 1024 },
-        Self { text_bytes: 256, list_elements: 128 },
+    pub const ALL: [Self; 5] = [
+        Self { text_bytes: 1 << 20, list_elements: usize::MAX, attributes: usize::MAX },
+        Self { text_bytes: 16 << 10, list_elements: usize::MAX, attributes: usize::MAX },
+        Self { text_bytes: 4 << 10, list_elements: 1024, attributes: usize::MAX },
+        Self { text_bytes: 256, list_elements: 128, attributes: usize::MAX },
+        Self { text_bytes: 256, list_elements: 8, attributes: 128 },
     ];
 
     /// How many bytes are kept of a text or bytes in the field that has this `key` in JSON.
     pub(super) fn text_bytes(self, key: &[u8]) -> usize {
         let is_value =
             matches!(key, b"stringValue" | b"string_value" | b"message") || is_binary(key);
-        if is_value { self.text_bytes } else { usize::MAX }
+        if is_value { self.text_bytes } else { self.text_bytes.max(NAME_BYTES_MIN) }
     }
 
     /// How many elements are kept of a list in the field that has this `key` in JSON.
     pub(super) fn list_elements(self, key: &[u8]) -> usize {
-        if matches!(key, b"events" | b"links" | b"values") {
-            self.list_elements
-        } else {
-            usize::MAX
+        match key {
+            b"events" | b"links" | b"values" => self.list_elements,
+            b"attributes" => self.attributes,
+            _ => usize::MAX,
         }
     }
 }

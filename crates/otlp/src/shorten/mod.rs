@@ -1,8 +1,8 @@
 //! Makes a request that is too large for any buffer small enough, by cutting its longest values.
 //!
-//! The request is read as a stream, so only the result is ever in memory. As with the limits of OpenTelemetry's SDKs, only *values* are
-//! cut: the strings, bytes and arrays of attributes, a status's message, and the lists of events and links. IDs, names, times and the
-//! keys of attributes stay, and so does every span. A string that was cut says so at its end.
+//! The request is read as a stream, so only the result is ever in memory. As with the limits of OpenTelemetry's SDKs, mainly *values* are
+//! cut: the strings, bytes and arrays of attributes, a status's message, and the lists of events and links. Names and keys keep at least
+//! 4 KiB, and attributes are dropped last. IDs and times stay, and so does every span. A string that was cut says so at its end.
 
 mod json;
 mod limits;
@@ -34,7 +34,7 @@ mod tests {
 
     use super::*;
 
-    const LIMITS: ValueLimits = ValueLimits { text_bytes: 8, list_elements: 2 };
+    const LIMITS: ValueLimits = ValueLimits { text_bytes: 8, list_elements: 2, attributes: 9 };
 
     fn request(text: &str, bytes: &str, elements: usize) -> Value {
         let attribute = |value| json!({"key": "a key that is no value", "value": value});
@@ -88,7 +88,7 @@ mod tests {
     }
 
     #[test]
-    fn a_request_that_is_cut_off_or_has_a_vast_name_is_refused() {
+    fn a_request_that_is_cut_off_is_refused() {
         let json = request("text", "", 1).to_string();
         let protobuf = crate::request_from_json(json.as_bytes()).unwrap().0;
         for (format, whole) in [(Format::OtlpJson, json.as_bytes()), (Format::OtlpProto, &protobuf)]
@@ -100,11 +100,21 @@ mod tests {
                 );
             }
         }
-        let vast = json.replacen("a name", &"x".repeat(BYTES_MAX), 1);
-        assert!(shortened(Format::OtlpJson, vast.as_bytes()).is_err());
-        assert!(
-            shortened(Format::OtlpProto, &crate::request_from_json(vast.as_bytes()).unwrap().0)
-                .is_err()
-        );
+    }
+
+    #[test]
+    fn a_vast_name_or_key_is_cut() {
+        for start in ["a name", "a key"] {
+            let vast =
+                request("text", "", 1).to_string().replacen(start, &"x".repeat(BYTES_MAX), 1);
+            let protobuf = crate::request_from_json(vast.as_bytes()).unwrap().0;
+            for (format, request) in
+                [(Format::OtlpJson, vast.as_bytes()), (Format::OtlpProto, &protobuf)]
+            {
+                let cut = shortened(format, request).unwrap();
+                let kept = format!("{} [etg: cut from", "x".repeat(4096));
+                assert!(String::from_utf8_lossy(&cut).contains(&kept) && cut.len() < 20_000);
+            }
+        }
     }
 }

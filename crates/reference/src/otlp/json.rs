@@ -163,7 +163,6 @@ pub fn span(bytes: &[u8], with_attributes: bool) -> Option<Decoded<'_>> {
         trace_id: text(span.all(&["traceId", "trace_id"]).last()?)?.into(),
         start_ns: start.and_then(|start| start.try_into().ok()).unwrap_or(0),
         status_code: if is_error { 2 } else { 0 },
-        name_bytes: span.all(&["name"]).map(|it| it.get().len()).sum(),
         attributes: attributes.filter_map(attribute).flatten().collect(),
     })
 }

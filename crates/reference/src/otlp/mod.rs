@@ -11,11 +11,7 @@ use crate::line::{Digest, TraceId, digest};
 /// A record is malformed if it has more unusual runs, counted once for each span within their message. Each run of
 /// a message's other fields after the second is unusual.
 const UNUSUAL_RUNS_MAX: usize = 128 * 1024;
-/// So is one with more spans than this.
-const SPANS_MAX: usize = 300_000;
-/// A record of over [`SPAN_BYTES_MAX`] may have this many.
-const LONG_RECORD_SPANS_MAX: usize = 1_000_000;
-/// A span that is larger with its resource and scope has its values cut. Its record is malformed if its name alone takes half of this.
+/// A span that is larger with its resource and scope has its values cut.
 pub const SPAN_BYTES_MAX: usize = 16 * 1024 * 1024;
 
 /// How a request, a resource or a scope is decoded: into its children, and the runs of other bytes
@@ -53,12 +49,10 @@ fn spans(record: &[u8], split: Split) -> Option<Vec<(&[u8], Digest, bool)>> {
         }
     }
     let unusual_runs: usize = messages.iter().map(|(_, _, runs, _)| runs).sum();
-    let fits = messages.len()
-        <= if record.len() > SPAN_BYTES_MAX { LONG_RECORD_SPANS_MAX } else { SPANS_MAX };
     let spans = messages
         .into_iter()
         .map(|(span, context, _, around)| (span, context, span.len() + around > SPAN_BYTES_MAX));
-    (fits && unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
+    (unusual_runs <= UNUSUAL_RUNS_MAX).then(|| spans.collect())
 }
 
 fn visit_all(
@@ -67,9 +61,8 @@ fn visit_all(
     rules: Option<&Rules>,
     mut visit: impl FnMut(Entry<'_>),
 ) {
-    let cannot_be_cut = |&(bytes, _, is_giant): &(&[u8], Digest, bool)| {
-        is_giant && decode(bytes, false).is_none_or(|it| it.name_bytes > SPAN_BYTES_MAX / 2)
-    };
+    let cannot_be_cut =
+        |&(bytes, _, is_giant): &(&[u8], Digest, bool)| is_giant && decode(bytes, false).is_none();
     let Some(spans) = spans.filter(|it| !it.iter().any(cannot_be_cut)) else {
         return visit(Entry::Malformed);
     };

@@ -98,7 +98,6 @@ pub fn span(bytes: &[u8], with_attributes: bool) -> Option<Decoded<'_>> {
         ),
         start_ns: u64::from_le_bytes(start),
         status_code: last(&merged(&span, 15)?, (3, VARINT)).map_or(0, |code| code.varint as i32),
-        name_bytes: last(&span, (5, BYTES)).map_or(0, |name| name.payload.len()),
         attributes: attributes.filter_map(|field| attribute(field.payload)).collect(),
     })
 }

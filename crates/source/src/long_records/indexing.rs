@@ -17,18 +17,37 @@ use crate::cached_block::CachedBlock;
 use crate::indexer::Tools;
 use crate::source::{Source, SourceError, open_one};
 
-/// The most error spans of a new long record. The list of more would not fit a message between nodes.
-pub const ERRORS_MAX: usize = 300_000;
+/// The most error spans of a new block. The list of more would not fit a message between nodes.
+const ERRORS_MAX: usize = 300_000;
+/// A record with more spans than this is not indexed in one walk, however short it is.
+const DENSE_SPANS: u64 = 300_000;
+/// Such a record has at least so many bytes, as each of its spans has a trace ID.
+const DENSE_BYTES_MIN: usize = DENSE_SPANS as usize * size_of::<u128>();
+/// A block of a record that makes several ends once it has so many spans.
+const SHARE_SPANS: usize = 100_000;
+
+/// Which pieces of a long record are to make a block. They begin where the block's interval does.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Share {
+    /// All, for a new block, unless they have too many spans or errors.
+    Whole,
+    /// As many as suit a new block.
+    Next,
+    /// Those before this cursor, at which the block has ended when it was new.
+    Until(Cursor),
+}
 
 /// What lies at the start of an interval where a long record seems to begin.
 pub enum Found {
     Record(Box<CachedBlock>),
     /// The record's writer has yet to finish it.
     Unfinished,
+    /// The record has too many spans or errors for [`Share::Whole`].
+    TooDense,
     Indivisible,
 }
 
-/// At which byte of a new block the first record begins that may have been skipped for its length.
+/// At which byte of a new block the first record begins that may have been skipped for its length or for the number of its spans.
 pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<usize> {
     let CachedBlock { block, index, .. } = cached;
     let is_skipping =
@@ -39,8 +58,12 @@ pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<usize>
     let whole = (0..block.counts.positions as u32).map(|line| index.bytes_of(line));
     let unfinished = whole.clone().next_back().map_or(0, |last| last.end)..u32::MAX;
     let records = whole.chain(is_skipping.then_some(unfinished));
-    let mut begun_here = records.skip(usize::from(block.start.framing != Framing::LineStart));
-    let long = begun_here.find(|bytes| bytes.len() > RECORD_BYTES_MAX)?;
+    let mut begun_here =
+        (0..).zip(records).skip(usize::from(block.start.framing != Framing::LineStart));
+    let (_, long) = begun_here.find(|(line, bytes)| {
+        bytes.len() > RECORD_BYTES_MAX
+            || bytes.len() > DENSE_BYTES_MIN && index.fingerprints_of(*line).is_empty()
+    })?;
     let can_read_again = source.is_remote() || source.file(block.stream).is_some();
     can_read_again.then_some(long.start as usize)
 }
@@ -48,26 +71,34 @@ pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<usize>
 /// Whether `block` may have been made by [`index`].
 pub fn may_be_one(block: &Block) -> bool {
     let Counts { positions, bytes, skipped_records, spans, .. } = block.counts;
-    (positions, skipped_records) == (1, 0) && spans > 0 && bytes > RECORD_BYTES_MAX as u64
+    let is_long = spans > 0 && bytes > RECORD_BYTES_MAX as u64 || spans > DENSE_SPANS;
+    (positions, skipped_records) == (1, 0) && is_long || block.is_share()
 }
 
-/// Makes a block of the long record with which `interval` begins, unless that has over `errors_max` error spans.
+/// Makes a block of a `share` of the long record with which `interval` begins.
 pub async fn index(
     source: &dyn Source,
     interval: Interval,
     tools: &Tools<'_>,
-    errors_max: usize,
+    share: Share,
 ) -> Result<Found, SourceError> {
     let (format, _giant) = (tools.format, tools.giant_lock.lock().await);
     tools.open_records.lock().unwrap().shrink();
     // `within` says where the record is in `file`.
     let (file, within, spilled) = match source.file(interval.stream) {
         _ if format == Format::Lines => return Ok(Found::Indivisible),
-        Some(file) => (file?, interval, None),
+        Some(file) => {
+            let (file, mut within) = (file?, interval);
+            // The interval of a block that ends within its record does not say where the record ends.
+            if matches!(share, Share::Until(end) if end.pieces_read() > 0) {
+                within.until = StreamEnd { offset: file.metadata()?.len(), is_final: true };
+            }
+            (file, within, None)
+        }
         None => match Spill::of(source, format, interval).await? {
-            Some(Spill { file, bytes, end }) => {
+            Some(Spill { file, bytes, cursors }) => {
                 let until = StreamEnd { offset: bytes, is_final: true };
-                (file, Interval { from: Cursor::at(0), until, ..interval }, Some(end))
+                (file, Interval { from: Cursor::at(0), until, ..interval }, Some(cursors))
             }
             None => return Ok(Found::Indivisible),
         },
@@ -88,7 +119,14 @@ pub async fn index(
     tools.rules.inspect(|rules| index.note_rules(rules));
     let (mut whole, mut record) =
         (RecordIndex::default(), LongRecord { format, pieces: Vec::new() });
-    for piece in pieces {
+    let (piece_count, mut next) = (pieces.len(), interval.from.pieces_read());
+    let until = match share {
+        Share::Until(end) if end.pieces_read() > 0 => end.pieces_read(),
+        _ => piece_count,
+    };
+    let is_share = share == Share::Next || (next, until) != (0, piece_count);
+    let (mut spans, mut share_bytes, mut skipped) = (0, 0, 0);
+    for piece in pieces.into_iter().take(until).skip(next) {
         let request = piece.read(format, &file, vec![0; piece.bytes])?;
         let indexed = RecordIndex::of(
             format,
@@ -96,34 +134,61 @@ pub async fn index(
             tools.rules.unwrap_or(&no_rules),
             tools.secret,
         );
-        let indexed = indexed.map(|it| if piece.is_shortened() { it.shortened() } else { it });
-        match indexed.and_then(|it| index.add_piece(&mut whole, it)) {
-            Ok(first_span) if whole.error_count() <= errors_max => {
-                record.pieces.push((first_span, piece))
+        (next, share_bytes) = (next + 1, share_bytes + piece.bytes as u64);
+        let indexed = match indexed {
+            Ok(indexed) if piece.is_shortened() => indexed.shortened(),
+            Ok(indexed) => indexed,
+            // Other blocks may have spans of this record already, so only the piece is skipped.
+            Err(_) if is_share => {
+                skipped = 1;
+                continue;
             }
-            _ => return Ok(Found::Indivisible),
+            Err(_) => return Ok(Found::Indivisible),
+        };
+        spans += indexed.span_hashes().count();
+        match index.add_piece(&mut whole, indexed) {
+            Ok(_) if share == Share::Whole && whole.error_count() > ERRORS_MAX => {
+                return Ok(Found::TooDense);
+            }
+            Ok(first_span) => record.pieces.push((first_span, piece)),
+            Err(_) if is_share => skipped = 1,
+            Err(_) => return Ok(Found::TooDense),
+        }
+        if share == Share::Next && spans >= SHARE_SPANS {
+            break;
         }
         tokio::task::yield_now().await;
     }
-    if whole.spans() == 0 {
-        return Ok(Found::Indivisible);
-    }
     let bytes = end - within.from.offset;
-    index.push_indexed(whole, bytes as usize);
-    let end = match spilled {
-        Some(end) => end,
-        None => cursor_after(source, interval, bytes).await?,
+    index.push_indexed(whole, if is_share { share_bytes.min(bytes) } else { bytes } as usize);
+    let cursors = match spilled {
+        Some(cursors) => cursors,
+        None => interval.from..cursor_after(source, interval, bytes).await?,
     };
-    let has_ended =
-        interval.until.is_final && (end.offset, end.skip_bytes) == (interval.until.offset, 0);
-    let framing = if has_ended { Framing::Ended } else { Framing::LineStart };
+    let is_at_end = (cursors.end.offset, cursors.end.skip_bytes) == (interval.until.offset, 0);
+    let end = if next < piece_count {
+        Cursor {
+            framing: Framing::InsideDividedRecord { pieces_read: next as u32 },
+            ..cursors.start
+        }
+    } else if interval.until.is_final && is_at_end {
+        Cursor { framing: Framing::Ended, ..cursors.end }
+    } else {
+        Cursor { framing: Framing::LineStart, ..cursors.end }
+    };
+    let mut counts = index.counts();
+    counts += Counts { malformed: skipped, skipped_records: skipped, ..Counts::default() };
     let block = Block {
         stream: interval.stream,
         start: interval.from,
-        end: Cursor { framing, ..end },
-        counts: index.counts(),
+        end,
+        counts,
         digest: index.digest(),
     };
+    // Any other block would not be indexed again in the same way.
+    if !may_be_one(&block) {
+        return Ok(Found::Indivisible);
+    }
     let cached = CachedBlock::new(block, index, Vec::new());
     Ok(Found::Record(Box::new(CachedBlock { long_record: Some(record), ..cached })))
 }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::Write;
+use std::ops::Range;
 
 use etg_core::Block;
 use etg_span::Format;
@@ -20,8 +21,8 @@ const KEPT_MAX: usize = 4;
 pub struct Spill {
     pub file: File,
     pub bytes: u64,
-    /// Where the next record starts in the source.
-    pub end: Cursor,
+    /// Where the record starts in the source, and where the next one does.
+    pub cursors: Range<Cursor>,
 }
 
 impl Spill {
@@ -34,7 +35,7 @@ impl Spill {
         let interval = [interval];
         let mut reader = open_one(source, &interval, Block::BYTES_MAX).await?;
         let (mut file, mut buffer, mut bytes) = (tempfile::tempfile()?, vec![0; 128 << 10], 0);
-        let mut length = Vec::new();
+        let (mut length, mut start) = (Vec::new(), interval[0].from);
         while bytes <= LONG_RECORD_BYTES_MAX as u64 {
             let before = reader.cursor(0)?;
             let filled = reader.read(&mut buffer, Block::BYTES_MAX).await?;
@@ -55,14 +56,18 @@ impl Spill {
                 // A record that one read holds is not the long one that was seen here.
                 Some(_) if bytes == taken as u64 => return Err(Change::Replaced.into()),
                 Some(_) if taken == read.len() => {
-                    return Ok(Some(Self { file, bytes, end: reader.cursor(0)? }));
+                    return Ok(Some(Self { file, bytes, cursors: start..reader.cursor(0)? }));
                 }
                 // The reader has gone past the end, and may have left the source's record in which `before` lies.
                 Some(_) => {
                     let end = Cursor { skip_bytes: before.skip_bytes + taken as u32, ..before };
-                    return Ok(Some(Self { file, bytes, end }));
+                    return Ok(Some(Self { file, bytes, cursors: start..end }));
                 }
                 None => check_has_more(filled.more)?,
+            }
+            // Offsets without records may lie between the interval's start and the record.
+            if bytes == taken as u64 && taken > 0 {
+                start = reader.cursor(taken)?;
             }
             tokio::task::yield_now().await;
         }
@@ -89,7 +94,8 @@ impl Spills {
             self.0.pop_front();
         }
         let spill = Spill::of(source, format, block.interval()).await?;
-        let file = spill.filter(|it| it.bytes == block.counts.bytes).ok_or(Change::Replaced)?.file;
+        let is_same = |it: &Spill| it.bytes == block.counts.bytes || block.is_share();
+        let file = spill.filter(is_same).ok_or(Change::Replaced)?.file;
         self.0.push_back((block, file.try_clone()?));
         Ok(file)
     }

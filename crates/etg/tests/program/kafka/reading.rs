@@ -418,8 +418,9 @@ fn a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status() {
     };
     let producer =
         site.producer(&[("compression.type", "zstd"), ("message.max.bytes", "20000000")]);
-    for (trace, name) in [(1, "before"), (1, &"x".repeat(16 << 20)), (2, "after")] {
-        put(&producer, 0, &request(trace, name));
+    let garbled = crate::otlp::garbled_giant(etg_span::Format::OtlpProto).split_off(4);
+    for record in [request(1, "before"), garbled, request(2, "after")] {
+        put(&producer, 0, &record);
         producer.flush(PATIENCE).unwrap();
     }
     let mut up = site.etg("up --run-dir run --collectors 1 --reach-time 300ms");
@@ -428,6 +429,21 @@ fn a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status() {
     let status = site.world.await_status("both traces", |it| it["counts"]["traces"] == 2);
     assert_eq!(status["counts"]["reasons"]["near_gap"], 2, "{status}");
     assert!(up.stderr().contains("longer than 16777216 bytes"), "{}", up.stderr());
+}
+
+#[test]
+fn a_record_of_over_a_million_spans_loses_none() {
+    let site = Site::new(1);
+    let span = |it: u128| crate::otlp::span(1 + it % 550_000, it as u64, "", it % 550_000 < 100);
+    let spans = Vec::from_iter((0..1_100_000).map(span));
+    let producer =
+        site.producer(&[("compression.type", "zstd"), ("message.max.bytes", "50000000")]);
+    put(&producer, 0, &crate::otlp::record(etg_span::Format::OtlpProto, &spans)[4..]);
+    producer.flush(PATIENCE).unwrap();
+    site.etg("up --run-dir run --collectors 2 --reach-time 300ms --hold 0s --stop-at-end")
+        .succeeds();
+    assert_eq!(site.world.json("status")["counts"]["traces"], 100);
+    site.etg("verify").succeeds();
 }
 
 #[test]
