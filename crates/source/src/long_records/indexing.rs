@@ -114,53 +114,12 @@ pub async fn index(
         Err(error) if error.kind() == io::ErrorKind::InvalidData => return Ok(Found::Indivisible),
         Err(error) => return Err(error.into()),
     };
-    let (mut index, no_rules) =
-        (BlockIndex::new(format, tools.secret, Framing::LineStart), Rules::new(&[]));
-    tools.rules.inspect(|rules| index.note_rules(rules));
-    let (mut whole, mut record) =
-        (RecordIndex::default(), LongRecord { format, pieces: Vec::new() });
-    let (piece_count, mut next) = (pieces.len(), interval.from.pieces_read());
-    let until = match share {
-        Share::Until(end) if end.pieces_read() > 0 => end.pieces_read(),
-        _ => piece_count,
+    let (piece_count, bytes) = (pieces.len(), end - within.from.offset);
+    let taken = take_pieces(tools, &file, (pieces, bytes), interval.from, share).await?;
+    let Taken { index, record, next, skipped } = match taken {
+        Ok(taken) => taken,
+        Err(reason) => return Ok(reason),
     };
-    let is_share = share == Share::Next || (next, until) != (0, piece_count);
-    let (mut spans, mut share_bytes, mut skipped) = (0, 0, 0);
-    for piece in pieces.into_iter().take(until).skip(next) {
-        let request = piece.read(format, &file, vec![0; piece.bytes])?;
-        let indexed = RecordIndex::of(
-            format,
-            &index.request_in(&request),
-            tools.rules.unwrap_or(&no_rules),
-            tools.secret,
-        );
-        (next, share_bytes) = (next + 1, share_bytes + piece.bytes as u64);
-        let indexed = match indexed {
-            Ok(indexed) if piece.is_shortened() => indexed.shortened(),
-            Ok(indexed) => indexed,
-            // Other blocks may have spans of this record already, so only the piece is skipped.
-            Err(_) if is_share => {
-                skipped = 1;
-                continue;
-            }
-            Err(_) => return Ok(Found::Indivisible),
-        };
-        spans += indexed.span_hashes().count();
-        match index.add_piece(&mut whole, indexed) {
-            Ok(_) if share == Share::Whole && whole.error_count() > ERRORS_MAX => {
-                return Ok(Found::TooDense);
-            }
-            Ok(first_span) => record.pieces.push((first_span, piece)),
-            Err(_) if is_share => skipped = 1,
-            Err(_) => return Ok(Found::TooDense),
-        }
-        if share == Share::Next && spans >= SHARE_SPANS {
-            break;
-        }
-        tokio::task::yield_now().await;
-    }
-    let bytes = end - within.from.offset;
-    index.push_indexed(whole, if is_share { share_bytes.min(bytes) } else { bytes } as usize);
     let cursors = match spilled {
         Some(cursors) => cursors,
         None => interval.from..cursor_after(source, interval, bytes).await?,
@@ -191,6 +150,74 @@ pub async fn index(
     }
     let cached = CachedBlock::new(block, index, Vec::new());
     Ok(Found::Record(Box::new(CachedBlock { long_record: Some(record), ..cached })))
+}
+
+/// The index of some pieces of a record.
+struct Taken {
+    index: BlockIndex,
+    record: LongRecord,
+    /// The number of the first piece after them.
+    next: usize,
+    /// 1 if some of them are malformed, and else 0.
+    skipped: u64,
+}
+
+/// Indexes a `share` of the `pieces` of a record of so many `bytes`, or says why the record must be skipped.
+async fn take_pieces(
+    tools: &Tools<'_>,
+    file: &File,
+    (pieces, bytes): (Vec<FittedPiece>, u64),
+    from: Cursor,
+    share: Share,
+) -> Result<Result<Taken, Found>, SourceError> {
+    let format = tools.format;
+    let (mut index, no_rules) =
+        (BlockIndex::new(format, tools.secret, Framing::LineStart), Rules::new(&[]));
+    tools.rules.inspect(|rules| index.note_rules(rules));
+    let (mut whole, mut record) =
+        (RecordIndex::default(), LongRecord { format, pieces: Vec::new() });
+    let (piece_count, mut next) = (pieces.len(), from.pieces_read());
+    let until = match share {
+        Share::Until(end) if end.pieces_read() > 0 => end.pieces_read(),
+        _ => piece_count,
+    };
+    let is_share = share == Share::Next || (next, until) != (0, piece_count);
+    let (mut spans, mut share_bytes, mut skipped) = (0, 0, 0);
+    for piece in pieces.into_iter().take(until).skip(next) {
+        let request = piece.read(format, file, vec![0; piece.bytes])?;
+        let indexed = RecordIndex::of(
+            format,
+            &index.request_in(&request),
+            tools.rules.unwrap_or(&no_rules),
+            tools.secret,
+        );
+        (next, share_bytes) = (next + 1, share_bytes + piece.bytes as u64);
+        let indexed = match indexed {
+            Ok(indexed) if piece.is_shortened() => indexed.shortened(),
+            Ok(indexed) => indexed,
+            // Other blocks may have spans of this record already, so only the piece is skipped.
+            Err(_) if is_share => {
+                skipped = 1;
+                continue;
+            }
+            Err(_) => return Ok(Err(Found::Indivisible)),
+        };
+        spans += indexed.span_hashes().count();
+        match index.add_piece(&mut whole, indexed) {
+            Ok(_) if share == Share::Whole && whole.error_count() > ERRORS_MAX => {
+                return Ok(Err(Found::TooDense));
+            }
+            Ok(first_span) => record.pieces.push((first_span, piece)),
+            Err(_) if is_share => skipped = 1,
+            Err(_) => return Ok(Err(Found::TooDense)),
+        }
+        if share == Share::Next && spans >= SHARE_SPANS {
+            break;
+        }
+        tokio::task::yield_now().await;
+    }
+    index.push_indexed(whole, if is_share { share_bytes.min(bytes) } else { bytes } as usize);
+    Ok(Ok(Taken { index, record, next, skipped }))
 }
 
 /// The cursor that lies so many `bytes` into an `interval` of a file.
