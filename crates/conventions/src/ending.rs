@@ -185,6 +185,11 @@ impl Ending {
             && self.was_unsent.unwrap_or(self.reasons.never_connected())
     }
 
+    /// Whether its reasons speak of a step that comes after connecting, such as a reset of the connection.
+    pub fn may_have_connected(&self) -> bool {
+        self.reasons.may_have_connected
+    }
+
     /// Whether Envoy or HAProxy has noted something unusual about the request, as when it has turned that away.
     pub fn has_proxy_note(&self) -> bool {
         self.has_proxy_note

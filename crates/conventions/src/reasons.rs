@@ -75,7 +75,7 @@ pub(crate) struct Reasons {
     /// One speaks of a timeout or a cancellation, and not of the step that it has ended.
     has_given_up_somewhere: bool,
     /// One speaks of a later step than connecting, or of the deadline of the whole call, which any attempt may have met.
-    may_have_connected: bool,
+    pub may_have_connected: bool,
 }
 
 impl Reasons {

@@ -146,7 +146,7 @@ struct Ends<'a> {
     verdicts: &'a Verdicts,
     found: Examined,
     answers: BTreeMap<Signature, u16>,
-    /// Each after whether its span is only implied, and before whether it is doubted.
+    /// Each after whether its span is only implied, and before whether it is recorded even if its signature has an answer.
     lacks: BTreeSet<(bool, SpanId, Signature, bool)>,
     /// The spans that may have handed work over. A span without children sorts first.
     guesses: Vec<(bool, u64, SpanId, Signature)>,
@@ -169,17 +169,23 @@ impl<'a> Ends<'a> {
         self.add_answers(signature, answers);
         // A server span that has given up may have no upstream at all, which would never reply.
         self.found.replied.extend((kind == Some(ExitKind::Replied)).then_some(signature));
-        let (fate, is_implied) =
-            (self.found.signs.add(kind, verdict, count), kind.is_some_and(ExitKind::is_implied));
+        let (id, is_implied) = (end.span(), kind.is_some_and(ExitKind::is_implied));
+        let fate = self.judge((end, kind), verdict, count);
         if count == 0 && kind != Some(ExitKind::Message) {
-            self.lacks.insert((is_implied, end.span(), signature, fate == Fate::Doubted));
+            self.lacks.insert((is_implied, id, signature, fate == Fate::Doubted));
             self.found.implied_lacks.extend(is_implied.then_some(signature));
         }
+    }
+
+    /// Notes whether an end that has `count` of its spans holds or marks the trace.
+    fn judge(&mut self, (end, kind): (OpenEnd, Option<ExitKind>), verdict: Option<Verdict>, count: usize) -> Fate {
+        let fate = self.found.signs.add(kind, verdict, count);
         match fate {
             Fate::Awaited => self.found.open_ends.push(end),
             Fate::Doubted => self.found.doubted_ends.push(end),
             Fate::Closed => {}
         }
+        fate
     }
 
     fn add_answers(&mut self, signature: Signature, answers: usize) {
@@ -216,14 +222,25 @@ impl<'a> Ends<'a> {
     fn add_exit(
         &mut self,
         (span, children): (&Outline, Children),
-        (Exit { kind, signature, .. }, verdict): (Exit, Option<Verdict>),
+        (exit @ Exit { kind, signature, .. }, verdict): (Exit, Option<Verdict>),
         (is_closed, has_answer): (bool, bool),
     ) {
+        let interceptions = exit.interceptions(self.verdicts);
+        // The peer's verdict says whether the span usually comes. This signature only learns whether to wait, so it counts as usual.
+        self.answers.extend(interceptions.zip(Some(1)));
         if let Some(millis @ 1..) = children.delay.filter(|_| kind.is_implied()) {
-            let longest = self.found.delays.entry(signature).or_default();
-            *longest = millis.max(*longest);
+            for signature in [signature].into_iter().chain(interceptions) {
+                let longest = self.found.delays.entry(signature).or_default();
+                *longest = millis.max(*longest);
+            }
         }
-        if kind != ExitKind::HandedOver || verdict.is_some() {
+        if exit.may_be_intercepted && !is_closed {
+            // The peer may be down, so this lack shows nothing about its spans. A late answer does.
+            self.judge((OpenEnd::of_exit(span.id, kind), Some(kind)), verdict, 0);
+            let signatures = [signature].into_iter().chain(interceptions);
+            self.lacks.extend(signatures.map(|it| (true, span.id, it, true)));
+            self.found.implied_lacks.extend(interceptions);
+        } else if kind != ExitKind::HandedOver || verdict.is_some() {
             let counts = (is_closed.into(), (is_closed || has_answer).into());
             self.add((OpenEnd::of_exit(span.id, kind), Some(kind)), (signature, verdict), counts);
         } else if !is_closed {

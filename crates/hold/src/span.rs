@@ -151,13 +151,30 @@ impl SpanFacts<'_> {
                 || ending.has_proxy_status() && self.may_have_timed_out(duration_min))
     }
 
-    /// Whether this is the server span of a proxy that has passed its upstream's reply on.
+    /// Whether this is the server span of a proxy that has passed its upstream's reply on, or may have.
     pub(crate) fn has_forwarded(&self) -> bool {
         let Conventions { ending, .. } = &self.conventions;
         self.kind == SpanKind::Server
             && !self.conventions.upstream().is_empty()
-            && !ending.has_proxy_note()
-            && self.conventions.has_reply(self.is_error)
+            && (!ending.has_proxy_note() && self.conventions.has_reply(self.is_error)
+                || self.may_have_been_intercepted())
+    }
+
+    /// Whether this request has failed in a way that leaves open if it has reached its callee. A 503 may come from the callee or from
+    /// a load balancer, and either of them may break a connection. A failure without any status that comes at once is taken to be
+    /// the caller's own, such as that of a circuit breaker, unless its words show a connection.
+    pub(crate) fn may_have_been_intercepted(&self) -> bool {
+        let ending = &self.conventions.ending;
+        match self.conventions.outcome() {
+            Outcome::Settled | Outcome::Unsent | Outcome::Abandoned => false,
+            Outcome::Unavailable => true,
+            Outcome::Unanswered | Outcome::Unknown => {
+                ending.has_proxy_status()
+                    || self.is_error
+                        && !self.conventions.has_reply(self.is_error)
+                        && (self.duration >= TIMEOUT_MIN || ending.may_have_connected())
+            }
+        }
     }
 
     /// How it has ended, for a caller that may try again. A handler that panics may leave an exception and no status.
@@ -188,9 +205,10 @@ impl SpanFacts<'_> {
         self.is_job().then(|| self.conventions.peer.queue_signature(Awaited::Consumer))?
     }
 
-    /// Whether this is a call that got its reply from a callee which may send spans.
+    /// Whether this is a call that got its reply from a callee which may send spans, or may have.
     pub(crate) fn is_replied_call(&self) -> bool {
-        self.kind == SpanKind::Client && self.conventions.has_reply(self.is_error)
+        self.kind == SpanKind::Client
+            && (self.conventions.has_reply(self.is_error) || self.may_have_been_intercepted())
     }
 
     /// Whether this span handed a message to a queue.

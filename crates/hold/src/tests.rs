@@ -13,6 +13,7 @@ use super::value::Value::Integer;
 use super::*;
 
 mod attempts;
+mod interceptions;
 mod learning;
 mod proxies;
 mod stand_ins;
@@ -167,8 +168,8 @@ fn call_with_status(status: i64) -> SpanFacts<'static> {
 fn a_call_that_got_its_reply_awaits_a_peer_that_usually_sends_spans() {
     let awaits =
         |verdict, status| after(&[call_with_status(200)], verdict, &[call_with_status(status)]);
-    assert_eq!([200, 500].map(|it| awaits(Verdict::Usual, it)), [callee(1), callee(1)]);
-    assert_eq!([awaits(Verdict::Usual, 503), awaits(Verdict::Answered(1), 200)], [[], []]);
+    assert_eq!([200, 500, 503].map(|it| awaits(Verdict::Usual, it)), [(); 3].map(|()| callee(1)));
+    assert_eq!([503, 200].map(|it| awaits(Verdict::Answered(1), it)), [[], []]);
     assert_eq!(awaits(Verdict::Answered(1), 504), callee(1));
     assert_eq!(awaits(Verdict::Excused, 504), []);
 }

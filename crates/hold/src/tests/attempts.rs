@@ -20,7 +20,7 @@ fn attempt(
 }
 
 /// The same span, which has failed for these `reasons`.
-fn failing_with(reasons: &[&str], mut span: SpanFacts<'static>) -> SpanFacts<'static> {
+pub fn failing_with(reasons: &[&str], mut span: SpanFacts<'static>) -> SpanFacts<'static> {
     reasons.iter().for_each(|it| span.conventions.ending.read_reason(it.as_bytes(), &[]));
     SpanFacts { is_error: true, ..span }
 }

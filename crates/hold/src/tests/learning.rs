@@ -162,7 +162,8 @@ fn a_proxy_that_has_answered_a_request_itself_awaits_no_upstream() {
         [with(&attributes, span(1, 0, Server))]
     };
     let awaits = |code, flags| after(&envoy("200", "-"), Verdict::Usual, &envoy(code, flags)).len();
-    assert_eq!([awaits("500", "-"), awaits("429", "RL"), awaits("503", "-")], [1, 0, 0]);
+    assert_eq!([awaits("500", "-"), awaits("429", "RL"), awaits("503", "UH")], [1, 0, 0]);
+    assert_eq!([awaits("503", "-"), awaits("503", "UC")], [1, 1], "the upstream had the request");
 }
 
 #[test]
