@@ -13,4 +13,13 @@
 **Why no rule can do both.** Take this trace, and one whose caller tried again after that failure, within the same client span. Until the second server span comes, both have the same spans at the same times.
 Whatever releases the first without a mark does so to the second, which is partial. So the fix stays, as NY1 gave partial traces without a mark.
 
-**Tests.** The frozen `short_server_span_leaves_a_timeout_open` is a known failure.
+**Four more seeds have this cause.** Each passes if any server span ends the wait, and fails otherwise. In three, the server span succeeded, but took a tenth of the call or more. It may then have missed the timeout of one attempt, so the same argument holds.
+
+| Seed | The call | Its server span | Frozen as |
+|---|---|---|---|
+| 58109190042 | 6 s | Failed in 100 ms | `early_failure_leaves_a_timeout_open_without_a_hold` |
+| 3285091870125 | 300 ms | Succeeded in 100 ms | `early_success_leaves_a_timeout_open` |
+| 75091870054 | 301 ms | The same | `early_success_leaves_a_timeout_open_near_a_gap` |
+| 145109190069 | 1 s | The same | `success_in_a_tenth_of_a_timeout_leaves_it_open` |
+
+**Tests.** Those and the frozen `short_server_span_leaves_a_timeout_open` are known failures. `a_timeout_that_had_an_early_attempt_awaits_the_next_and_is_marked_without_it` demands the wait and the mark, and fails by the rule with which they pass.
