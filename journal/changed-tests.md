@@ -1130,3 +1130,13 @@ The tests in `hostile::`, and the checks `ports/node_headers.py` and `ports/othe
 A span's name of over 16 MiB is now cut, and no longer costs its record. Three tests had used such a span to get a record that is skipped. They now use 16 MiB of garbage, and demand the same:
 `otlp::what_is_bad_is_reported_and_stops_nothing`, `unusable_input::a_record_that_is_skipped_marks_the_traces_near_it_and_shows_in_the_status` and `kafka::reading::a_record_of_over_16_mib_marks_the_traces_near_it_and_shows_in_the_status`.
 `shorten::tests::a_request_that_is_cut_off_or_has_a_vast_name_is_refused` has lost its second half to `a_vast_name_or_key_is_cut`. The reference no longer skips a record for a name or for its number of spans.
+## A usual peer's 503
+
+Two tests of the hold demanded the wrong answer of [UA1](bugs/ua1-503-passes-for-a-load-balancer.md).
+
+| Test | It demanded | It now demands |
+|---|---|---|
+| `a_call_that_got_its_reply_awaits_a_peer_that_usually_sends_spans` | That a usual peer's 503 awaits nothing | That it awaits the span, and that another peer's 503 awaits nothing |
+| `a_proxy_that_has_answered_a_request_itself_awaits_no_upstream` | The same of Envoy's 503 without a flag, which is the upstream's | That this awaits the span, and that Envoy's own 503 awaits nothing |
+
+NA7, NA8 and SD7 now have a second case that demands the mark. The expected failures of the first two are narrowed, so that they do not excuse it.

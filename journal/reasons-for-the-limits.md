@@ -27,6 +27,27 @@ Most name two runs with the same input, of which one must be prompt and the othe
 | If a receiver needs no credentials, a sender that pauses in an upload while memory is short is waited for only until its next try. If that is broken off too, its traces can be partial and have no mark. A token ends that | Take a sender whose third try brings a span of a waiting trace, and a stranger who sends the same bytes at the same times, stalls before that span, and never finishes. Until the third try the input is the same, and it names no trace. So a wait or a mark for the first is one for all traces of that time, which the second could renew for ever by stalling |
 | While faults follow each other before the retries after the last are over, traces wait for up to the senders' patience | A retry can run into each new fault. No request says which others its sender still holds back |
 
+## Calls, messages and parents that go missing without a mark
+
+In each row, the two cases give `etg` the same spans at the same times until the reach is over, and have the same earlier traces. So a mark for the partial one falls on the whole one too.
+
+| The partial trace | The whole trace | Why neither is marked |
+|---|---|---|
+| A first attempt's server span outlasts the call, and a second attempt without a client span is running | The call had one attempt | That is the ordinary timeout, so every one would be marked |
+| One span covers an attempt that timed out and one that could not connect, and tells of the last | Its only attempt could not connect | A long backoff or a slow name server gives the same length. Marking was tried: 475 of 475 whole traces had it |
+| A server span succeeded at once, its reply was lost, and a second attempt is running | The caller lost its time in a queue or in reading the reply | The second needs one fault, and the first needs two |
+| A pod dies within 10 ms of a request, and the caller gives no status and no words for that | The caller's circuit breaker or pool has refused the call | The span itself gives no sign that anything was sent |
+| A peer sends its span for half of the calls, and this one is lost | This call went to a route or a pod that makes none | Half of that peer's traces would be marked |
+| A peer sends its span for under a quarter of the calls, and this one is late | The same | Three quarters of its traces would wait for the hold |
+| A queue's first real consumer in a day is slow, and a plain server span has answered the producer's POST | That server span is the worker, as in the ten traces before | Every delivery by HTTP would be marked for good |
+| A server span begins during a call to a known proxy, at an endpoint that has never had a parent, and its real parent is late | It lies behind that proxy | Every request through the proxy would be marked for good |
+| A caller, a peer or a consumer sends its first span in a day, late | It sends none, like a browser | The trace does say "No span from …" |
+| Work is handed over from a kind of span that has never had a late child | Nothing was handed over | That is every span |
+
+A worker's plain server span beneath a GET leaves no trace partial by itself, as it is awaited like any callee. Its first ten whole traces wait in vain: they have the spans of a producer that has asked a schema registry, and whose consumer is slow.
+
+Three limits had no such argument. [A pod's 503](bugs/ua1-503-passes-for-a-load-balancer.md) is now awaited. [Groups that only link](bugs/lk1-linking-groups-count-as-one.md) and [proxies that name no upstream](bugs/px1-proxy-without-an-upstream.md) are known issues.
+
 ## Limits by choice
 
 Some limit is forced in each of these cases, but not this one.

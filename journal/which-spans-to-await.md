@@ -88,7 +88,7 @@ It sent other libraries' spans to both programs, 16 failing traces of each shape
 | curl's timeouts while resolving and connecting | Held and marked | The same | They count as failures to connect |
 | A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | [An attempt was taken back](#names-with-ids) |
 | A server without spans, in the network and on the port of pods that the same code calls by address | Unmarked | Marked | It is in the limits. A pod that loses its spans from its start looks the same |
-| A usual peer's 503 whose span is lost | Partial and unmarked | The same | It is in the limits. A mark would also fall on every answer of a load balancer |
+| A usual peer's 503 whose span is lost | Partial and unmarked | The same | It was [fixed later](bugs/ua1-503-passes-for-a-load-balancer.md). The mark also falls on the answers of a load balancer |
 
 While learning was put off, a slow span's verdict could still end. No verdict that shortens a wait is now adopted then.
 

@@ -14,4 +14,4 @@
 
 **What bounds it.** Once ten failing traces have lacked the peer's span, it is no longer awaited. Since version 15 the later traces are marked all the same, as they look like [those of a failing pod](../which-spans-to-await.md).
 
-**Tests.** The case NA7 in `lab/checks` is expected to fail.
+**Tests.** The case NA7 in `lab/checks` is expected to fail. With `demand=mark` it demands the mark, and passes.

@@ -15,4 +15,4 @@
 **Why the rest stays.** Other libraries let an attempt run on after its caller has given up. A call that was backing off at its deadline then has the same spans as one whose next attempt is running, until that ends. AS7 is the second history.
 Likewise, a message with one consumer has the same spans as one of those that get a second, until that reports. One in 60 did, so a release after the reach would leave as many partial. The manual promises to await as many consumers as the queue has had within a day.
 
-**Tests.** The hold's `a_grpc_call_whose_deadline_passed_between_attempts_awaits_no_further_one`. The case NA8 in `lab/checks` still fails for its queue.
+**Tests.** The hold's `a_grpc_call_whose_deadline_passed_between_attempts_awaits_no_further_one`. The case NA8 in `lab/checks` still fails for its queue. With `demand=mark` it demands the mark, and passes.

@@ -178,7 +178,12 @@ impl<'a> Ends<'a> {
     }
 
     /// Notes whether an end that has `count` of its spans holds or marks the trace.
-    fn judge(&mut self, (end, kind): (OpenEnd, Option<ExitKind>), verdict: Option<Verdict>, count: usize) -> Fate {
+    fn judge(
+        &mut self,
+        (end, kind): (OpenEnd, Option<ExitKind>),
+        verdict: Option<Verdict>,
+        count: usize,
+    ) -> Fate {
         let fate = self.found.signs.add(kind, verdict, count);
         match fate {
             Fate::Awaited => self.found.open_ends.push(end),

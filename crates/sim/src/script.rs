@@ -83,6 +83,11 @@ impl SdkSpan {
         Self { is_error: true, ..self }
     }
 
+    /// It is a call that has failed with the status 503.
+    pub fn unavailable(self) -> Self {
+        Self { is_unavailable: true, ..self.failed() }
+    }
+
     /// Its peer or queue is named as silent in the store's settings.
     pub fn to_silent_peer(self) -> Self {
         Self { has_silent_peer: true, ..self }

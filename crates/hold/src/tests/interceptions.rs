@@ -79,5 +79,17 @@ fn a_worker_beneath_a_get_is_awaited_as_its_callee_once_the_queue_is_excused() {
     let learned = Vec::from_iter(
         answers.map(|(it, count)| (it, if count > 0 { Verdict::Usual } else { Verdict::Excused })),
     );
-    assert_eq!([signs(&whole[..2], &learned), signs(&whole, &learned)], [[true, false], [false; 2]]);
+    assert_eq!(
+        [signs(&whole[..2], &learned), signs(&whole, &learned)],
+        [[true, false], [false; 2]]
+    );
+}
+
+#[test]
+fn a_proxy_that_names_no_upstream_awaits_the_span_that_usually_follows_it() {
+    let nginx = |code| of("nginx", with(&[NEW_GET, status(code)], span(1, 0, Server)));
+    let healthy = [nginx("200"), of("stock", span(2, 1, Server))];
+    let failing = [SpanFacts { is_error: true, ..nginx("500") }];
+    let ends = after(&healthy, Verdict::Usual, &failing);
+    assert!(!ends.is_empty(), "the upstream's span is not awaited");
 }

@@ -7,6 +7,7 @@ case=backoff: a client library's deadline ends between attempts. Every attempt a
   In the control, it gives up with its last attempt.
 case=routed: one healthy message of a topic had a second consumer. All others have one. The control lacks that message.
 case=push: a producer delivers by HTTP to a plain server. In the control that is a consumer span.
+demand=mark: the same spans may be those of a partial trace, whose server span or second consumer is lost. So each must be marked.
 """
 
 import time
@@ -83,6 +84,6 @@ texts, is_defect = [], False
 for case in CASES:
     waits = {id: seen.get(id, now()) - at for id, (it, at) in sent.items() if it == case}
     marks = len(marked & waits.keys())
-    is_defect |= marks > 0
+    is_defect |= marks < len(waits) if option("demand", "") == "mark" else marks > 0
     texts.append(f"{case}: {marks} of {len(waits)} whole traces are marked, longest wait {max(waits.values()):.0f} s")
 verdict(is_defect, "; ".join(texts))
