@@ -14,7 +14,8 @@
 //! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
 //! 3. **Only an operator gives a pin up that a request can still need**, by accepting a gap. That holds for a given size and for
-//!    a disk alike. Once the log has been stopped for the senders' patience, a lookback and a reach, none can, and the pin expires.
+//!    a disk alike. Once the log has been stopped for the senders' patience, a lookback and a reach, the pin expires,
+//!    unless receivers are still refusing requests that are old enough to need it.
 //! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** It falls only once all running
 //!    receivers have allowed less for a minute without a refusal, or when an operator gives a pin up.
 //! 5. **Calm traffic fills only a log that cannot hold a reach and about 3 s of it.** No block can go before it is owned,

@@ -398,6 +398,7 @@ mod tests {
             is_answer: false,
             queued_millis: 0,
             connected_ago_millis: 0,
+            refused_age_millis: 0,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {
