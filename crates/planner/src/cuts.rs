@@ -393,6 +393,7 @@ impl Cuts {
             elapsed_millis,
             patience_millis,
             discovery_millis: schedule.senders.discovery_millis(),
+            follows_drains: schedule.senders.follows_drains(),
             reach_millis,
         };
         let covered_before = self.covered_until;

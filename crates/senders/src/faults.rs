@@ -336,19 +336,26 @@ impl Faults {
     }
 
     /// Records a `failure` that was found `during` this time. It prolongs the earlier ones at its address whose senders may not
-    /// have retried yet, unless their `patience_millis` is over. A full log does not, as it is pinned for them anyway.
+    /// have retried yet, unless their `patience_millis` is over. A full log does not, as it is pinned for them anyway. Nor does a
+    /// stop if their balancer `follows_drains`, as that sends their retries elsewhere.
     pub fn record_failure(
         &mut self,
         during: Range<LogicalTime>,
         failure: Failure,
         patience_millis: u64,
+        follows_drains: bool,
     ) {
+        let is_relapse = match failure.how {
+            How::Failed => true,
+            How::Stopped => !follows_drains,
+            How::LogFull => false,
+        };
         let away_until = failure.back.unwrap_or(during.end);
         for Fault { during: Range { start: since, .. }, cause } in &mut self.recent {
             if let Cause::Failure(earlier) = cause
                 && earlier.address == failure.address
                 && earlier.slot.is_some()
-                && failure.how != How::LogFull
+                && is_relapse
                 && (1..patience_millis).contains(&during.start.since(*since))
                 && earlier.retried_by(*since).is_none_or(|retried| during.start <= retried)
             {

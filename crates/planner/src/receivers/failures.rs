@@ -63,7 +63,12 @@ impl Receivers {
                         loss,
                     };
                     let until = if back.is_some() { since } else { times.answered };
-                    faults.record_failure(since..until, failure, times.patience_millis);
+                    faults.record_failure(
+                        since..until,
+                        failure,
+                        times.patience_millis,
+                        times.follows_drains,
+                    );
                 };
             if let Some(heard) = heard {
                 let away_millis = process.report.map_or(0, |it| it.last_fault.millis);

@@ -37,6 +37,8 @@ pub struct CutTimes {
     pub patience_millis: u64,
     /// See [`SenderModel::discovery_millis`](etg_senders::SenderModel::discovery_millis).
     pub discovery_millis: u64,
+    /// See [`SenderModel::follows_drains`](etg_senders::SenderModel::follows_drains).
+    pub follows_drains: bool,
     pub reach_millis: u64,
 }
 

@@ -71,7 +71,7 @@ impl Rig {
             is_answer: false,
             queued_millis: 0,
             connected_ago_millis: 0,
-refused_age_millis: 0,
+            refused_age_millis: 0,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
@@ -131,6 +131,7 @@ refused_age_millis: 0,
                 elapsed_millis: CUT_MILLIS,
                 patience_millis: self.senders.patience_millis,
                 discovery_millis: self.senders.discovery_millis(),
+                follows_drains: self.senders.follows_drains(),
                 reach_millis: REACH_MILLIS,
             };
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
