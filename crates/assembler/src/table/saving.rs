@@ -124,6 +124,14 @@ impl Saver<'_> {
         next.files = stored.iter().map(|file| file.about.clone()).collect();
         if !self.indexes.folder.append(&previous, &next).await? {
             next = self.indexes.folder.newest().await?;
+            // A table that has just taken its shard over may be behind the one that it replaces. It can adopt that one's
+            // checkpoint once it has caught up. To go on from there now, it would have to copy every file.
+            let last_saved = WindowId(next.below.0.saturating_sub(1));
+            if last_saved > self.plan.window
+                && self.assembler.store.plan(last_saved).await?.is_some()
+            {
+                return Ok(());
+            }
             self.indexes.state.lock().unwrap().epoch += 1;
         }
         self.adopt(next, stored);
