@@ -52,6 +52,8 @@ pub struct Intervals {
     total_bytes: u64,
     /// The offsets and the bytes of the last block that had any.
     density: Option<(u64, u64)>,
+    /// How many offsets without a record have come in since that block, as compaction and aborted transactions leave them.
+    empty_offsets: u64,
     /// The memory that the next block's error spans are likely to need, with room to spare.
     error_bytes: usize,
 }
@@ -67,6 +69,7 @@ impl Intervals {
             turn_bytes: 0,
             total_bytes,
             density: None,
+            empty_offsets: 0,
             error_bytes: 0,
         }
     }
@@ -96,6 +99,8 @@ impl Intervals {
         let offsets = self.density.map_or(SAMPLE_OFFSETS, |(offsets, bytes)| {
             (pace.turn_bytes.saturating_mul(offsets) / bytes).max(1)
         });
+        // Intervals that find no record grow, or a large record would make each offset behind it cost a fetch.
+        let offsets = offsets.max(self.empty_offsets);
         let is_long = target.offset - self.issued().offset > offsets.saturating_add(offsets / 2);
         if is_long { StreamEnd::at(self.issued().offset + offsets) } else { target }
     }
@@ -206,9 +211,10 @@ impl Intervals {
         let Some(indexed) = block else { return };
         let (block, error_bytes) = (indexed.block, indexed.errors.bytes());
         self.error_bytes = (4 * error_bytes).min(pace.error_bytes_max / 4);
-        if block.counts.bytes > 0 {
-            self.density =
-                Some(((block.end.offset - block.start.offset).max(1), block.counts.bytes));
+        let offsets = block.end.offset - block.start.offset;
+        match block.counts.bytes {
+            0 => self.empty_offsets = self.empty_offsets.saturating_add(offsets),
+            bytes => (self.density, self.empty_offsets) = (Some((offsets.max(1), bytes)), 0),
         }
         self.turn_bytes += block.counts.bytes;
         self.total_bytes += block.counts.bytes;
