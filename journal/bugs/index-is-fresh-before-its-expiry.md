@@ -8,6 +8,6 @@
 
 **Fix.** It looks as soon as it has reached the low watermark. A first guess blamed the time that the sampled traces' follower borrows from the other, and 1 of 32 runs still failed with that changed.
 
-**What remains.** A segment that begins to expire in memory is never saved, and nothing is shared until all of it has expired. The test now saves first, so none shows that.
+**A second flaw.** A segment that began to expire in memory was never saved, and nothing was shared until all of it had expired. For a while the test hid that by saving first. Such a segment is now saved like any other, and the test no longer does.
 
 **Test.** That test, eight at once on four cores.

@@ -361,9 +361,8 @@ fn so_it_does_if_sampled_traces_expire_first_and_their_segments_leave_the_store(
     model.divides = true;
     model.serve(second.path(), |model, app| {
         model.write_windows(130);
-        // A segment that begins to expire in memory is never saved, and nothing is shared until it has expired as a whole.
+        // Some segment now begins to expire while it is only in memory.
         model.check(app);
-        app.source().unwrap().index.save().unwrap();
         model.expire_sampled_below(141);
         model.check(app);
         share_now(app);

@@ -61,7 +61,8 @@ impl State {
             is_saved,
         };
         let is_due = saves_all || self.memory_bytes() > limits.cache_bytes / 4;
-        let mut unsaved = runs().flat_map(|run| run.split(|it| !it.is_in_memory()));
+        // One that has begun to expire is saved too, as no segment behind it could be shared otherwise.
+        let mut unsaved = self.snapshot.segments.split(|it| is_busy(it) || !it.is_in_memory());
         if let Some(run) = unsaved.find(|run| {
             run.first().is_some_and(|it| is_due || it.made_at.elapsed() > SAVE_INTERVAL)
         }) {
@@ -128,7 +129,9 @@ impl Index {
         job.inputs.iter().for_each(|it| _ = state.merging.remove(&it.number));
         let merged = Arc::new(merged?);
         let first = state.snapshot.segments.iter().position(|it| Arc::ptr_eq(it, &job.inputs[0]));
-        let unneeded = match first.filter(|_| state.is_mergeable(&job.inputs[0])) {
+        let is_first_saving = job.is_saved && job.inputs[0].is_in_memory();
+        let is_wanted = is_first_saving || state.is_mergeable(&job.inputs[0]);
+        let unneeded = match first.filter(|_| is_wanted) {
             Some(first) => {
                 let segments = &mut Arc::make_mut(&mut state.snapshot).segments;
                 Vec::from_iter(segments.splice(first..first + job.inputs.len(), [merged]))
@@ -145,7 +148,7 @@ impl Index {
     pub fn save(&self) -> Result<()> {
         let end = self.snapshot().end;
         let is_unsaved = |it: &Arc<Segment>| it.is_in_memory() && it.head.link.from < end;
-        while self.state.lock().unwrap().mergeable().iter().any(is_unsaved) {
+        while self.state.lock().unwrap().snapshot.segments.iter().any(is_unsaved) {
             if !self.compact(true)? {
                 self.await_change();
             }
