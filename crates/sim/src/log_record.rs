@@ -20,6 +20,8 @@ pub struct LogRecord {
     pub acknowledged: BTreeMap<RequestId, Duration>,
     /// When a sender dropped each request that it did not get acknowledged.
     pub dropped: BTreeMap<RequestId, Duration>,
+    /// When a sender that stays with a receiver whose fault never ends has last dropped a request.
+    pub stuck_until: Duration,
     /// The segments that hold requests.
     pub segments: BTreeMap<SegmentId, Segment>,
     /// The requests of segments that were deleted from the end of a slot before any plan or report had shown

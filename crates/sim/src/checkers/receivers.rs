@@ -38,7 +38,8 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("the_log_is_trimmed", the_log_is_trimmed),
         ("the_newest_window_can_be_repaired", the_newest_window_can_be_repaired),
     ];
-    let evidence = Evidence { scenario, log: &record.log, faults_end: record.faults_end };
+    let faults_end = record.faults_end.max(record.log.stuck_until);
+    let evidence = Evidence { scenario, log: &record.log, faults_end };
     judge(checkers, &evidence)
 }
 
