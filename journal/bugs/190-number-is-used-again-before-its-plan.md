@@ -41,6 +41,7 @@ claimed the slot again; or `etg accept-gap` was run while the leader had the los
 
 Segments that are deleted before any report or stored plan shows them, or together with those reports, leave the log exactly as if they had never been written. [No design can report that loss](../reasons-for-the-limits.md#what-no-design-can-fix). A leader that had
 indexed them may still halt. `etg accept-gap` then finds nothing to give up, and the next leader goes on.
+The halt after a delayed write has landed in such a hole is listed with that limit. The segment that was indexed is gone and another has its name, so to go on unasked would hide a loss.
 
 **Cost.** A receiver takes three more requests to the log when it starts, and three more before its first write. Those are made while it looks for the ends, as two more round trips made a trace wait over 10 s after a drain on a slow bucket. A request that follows 2 s of rest takes three listings, and so one more round trip.
 The backlog of a receiver that was killed and replaced is indexed one interval at a time. After a failed write, the next is preceded by two segments of 4 KiB. A receiver that starts beside a running one with its `--id` adds a slot. So does one that replaces a killed one at another address within ten minutes, unless a later slot is free. Slots are polled for ever.

@@ -418,7 +418,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NF2 | [A stream stayed ended until it grew, although its `.done` file was gone](nf2-removed-end-stays-in-force.md) | fixed |
 | NF3 | [The lag of a file's copies was forgotten in a quiet time](nf3-lag-of-copies-forgotten.md) | fixed |
 | NF6 | [Opening a stream that was ended within a record lost that record](nf6-reopened-within-a-record.md) | fixed |
-| NI1 | [A Collector's queue outlives the pin of a full log](ni1-queue-outlives-the-patience.md) | open |
+| NI1 | [A Collector's queue outlives the pin of a full log](ni1-queue-outlives-the-patience.md) | fixed |
 | NK1 and NK2 | [A broker that the topic could do without cut traces short](nk1-absent-broker-cuts-traces-short.md) | fixed |
 | NK3 | [Behind a producer quota, the Kafka exporter commits nothing of a backlog](nk3-backlog-behind-a-quota.md) | fixed |
 | NK6 | [Some indented JSON in Kafka is cut into malformed lines](nk6-indented-json-in-kafka.md) | fixed |
@@ -613,6 +613,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NM1 | [A sampled trace that fails and is held is listed twice](nm1-sampled-and-held.md) | fixed |
 | P1 to P10 | [The page says something false, or loses the user's place](p1-page-says-something-false.md) | fixed |
 | VS1 | [Fresh seeds lose a late error beside a change of the lookback, and mark a whole trace](vs1-fresh-seeds-of-version-15.md) | open |
+| VS2 | [Seeds whose log is trimmed late or never, or whose output resumes late](vs2-late-trimming-in-fresh-seeds.md) | partly fixed |
 | FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | open |
 | CM1 | [A stranger can pose as a dead node, an assembler out of reach counts as stopped, and a removed receiver as dead](cm1-three-answers-of-the-commands.md) | fixed |
 | UA1 | [A pod's 503 passes for a load balancer's, and its trace is partial without a mark](ua1-503-passes-for-a-load-balancer.md) | fixed |

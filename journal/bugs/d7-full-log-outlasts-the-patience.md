@@ -11,7 +11,7 @@ A new pin begins at once, for the requests that senders still have. Plans record
 
 **Not chosen.** The review proposed to write the pin off, as `etg accept-gap` does. That also drops what the log takes afterwards, for as long as the queues keep it full, and cost 3,300 traces an acknowledged span in bug 902.
 
-**What remains.** An independent check of the fix found that a Collector counts its patience from a request's first try, and tries only ten at once. So its queue outlives the patience, and traces in it then lose their acknowledged spans, with a mark (NI1). The fix stays, since the stop cost all later traces. Receivers would have to date the requests that they refuse. The changed test below does not cover that case.
+**What remained.** An independent check of the fix found that a Collector's queue outlives the patience, and that traces in it then lost their acknowledged spans. Receivers now [date the requests that they refuse](ni1-queue-outlives-the-patience.md), and the pin stays for those.
 
 **Cost.** A stop that nobody attends to lasts 65 minutes by default. Queues that are larger than the log stop it again.
 
