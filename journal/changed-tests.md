@@ -1140,3 +1140,21 @@ Two tests of the hold demanded the wrong answer of [UA1](bugs/ua1-503-passes-for
 | `a_proxy_that_has_answered_a_request_itself_awaits_no_upstream` | The same of Envoy's 503 without a flag, which is the upstream's | That this awaits the span, and that Envoy's own 503 awaits nothing |
 
 NA7, NA8 and SD7 now have a second case that demands the mark. The expected failures of the first two are narrowed, so that they do not excuse it.
+
+## The remaining eased tests
+
+An independent check, which wrote none of them, read each of these against its earlier form.
+
+| Test | Judgement |
+|---|---|
+| The simulator's limits count from when a stuck sender gives up | Restored as far as the design goes. That now excuses only traces with an open end or a span of that sender. The others count from its last refusal, since a refused request may have a span of any trace. Without that exception, the seeds 316073000003 and 379044100003 fail |
+| `so_it_does_if_sampled_traces_expire_first_…` | Restored. It no longer saves the index by hand, and [the flaw](bugs/index-is-fresh-before-its-expiry.md) is fixed |
+| `trimmed_within` allows the patience once a failed receiver has acknowledged a request | Accepted, and weaker than before. The old rule took another receiver's request for proof that all senders had moved. One that stayed sends no packet, so trimming by that rule loses its acknowledged spans ([SD5](bugs/sd5-unheard-receiver-pins-the-log.md)). The allowance still needs a fault that never ends and no declaration, and it caught the relapse of [VS2](bugs/vs2-late-trimming-in-fresh-seeds.md) |
+| R23, with 5 s for an idle receiver | The outside check is not eased: its judge allows 2 s and two probes. The promise is weaker, and so is the simulator's limit for a receiver without requests. Accepted, as the simulator also demands a refusal within 2 s, and unreadiness from then on |
+| `a_slow_bucket_is_named`, with 1.4 s for the bell | Accepted. The warning is still demanded at 0.7 s. A cut has become one request, and an outage is demanded once that is slow |
+| `light_traffic_has_one_shard_…`, with 26 windows in place of 20 | Accepted as a recorded trade: more windows for shorter waits, which the test bounds too. It allows 30% more requests for windows |
+| `a_spilled_index_finds_…`, with 18 blocks in place of 12 | Accepted. Each of the three indexes has gained two blocks for its list of pages. A leak of either kind of block still exceeds the bound |
+| `upgrade-readers`, whose long tail begins with the upgrade | Accepted. Before that, only the old release would be judged |
+| R28 excuses `reader_behind` while a page starts | Accepted. It excuses only the index, only for that time, and the documents demand that verdict |
+
+`a_stopped_log_…` has a third case for [NI1](bugs/ni1-queue-outlives-the-patience.md), and the case NI1 is no longer expected to fail.

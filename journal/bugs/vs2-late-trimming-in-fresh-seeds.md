@@ -11,8 +11,8 @@ The guess was that they share two or three known causes. Half do. The others sho
 | Seeds | Cause | Fix | Frozen as |
 |---|---|---|---|
 | 1069091870059 | Span metrics counted a backlog after its last plan. Only a further plan could release it, and idle streams make none | A plan that releases more is worth storing | `span_metrics_count_a_backlog_after_its_last_plan` |
-| 236091870115, 1309109190115 | A receiver failed, came back, and was drained for good before all retries were due. The drain counted as a relapse, which kept the failure open for the patience | A drain that balancers follow is no relapse, as they send the retries elsewhere | `receiver_is_drained_for_good_just_after_a_crash` |
-| 2136091870065, 2136109190065 | A table that had just taken its shard over lost the race for a checkpoint to one that was a few windows ahead. It took that for damage, and copied every file anew, for over 140 s. The receiver's flapping only made the table large | It saves nothing until it has reached that checkpoint, and then adopts it | `table_loses_its_checkpoint_to_one_that_is_ahead` |
+| 236091870115, 1309109190115, 2246091870105 | A receiver failed, came back, and was drained for good before all retries were due. The drain counted as a relapse, which kept the failure open for the patience | A drain that balancers follow is no relapse, as they send the retries elsewhere | `receiver_is_drained_for_good_just_after_a_crash` |
+| 2136091870065 | A table that had just taken its shard over lost the race for a checkpoint to one that was a few windows ahead. It took that for damage, and copied every file anew, for over 140 s. The receiver's flapping only made the table large | It saves nothing until it has reached that checkpoint, and then adopts it | `table_loses_its_checkpoint_to_one_that_is_ahead` |
 | 2105109190059 | After a record of 1.2 MB, each Kafka interval had one offset. Dozens of offsets without a record followed in the same batch, and each fetched all of it. The caches, which had been blamed, had no part in it | Intervals grow while they find no record | `empty_offsets_follow_a_large_record_in_its_batch` |
 
 ## Traced, and left
@@ -20,7 +20,8 @@ The guess was that they share two or three known causes. Half do. The others sho
 | Seeds | Cause |
 |---|---|
 | 1039091870029, 1169091870078, 1239091870108, 2169109190079, 226109190099, 1329068150119 | [154](154-no-sender-is-left.md). The only receiver's replies were lost, and no request was accepted afterwards. The log is kept for the patience, and the run ends before that |
-| 2246091870105 | The same by another rule: all senders, which were steady, end 7 s before a receiver is killed. They look cut off, so the log is kept for the patience |
+| 2136109190065 | Three shards became one, which copies their files before the log is trimmed. With files of 333 bytes and 100 ms to the bucket, that takes over 100 s. Real files have up to 4 MB |
+| 2136091870065, now | Its log is trimmed. But retention's last sweep deletes its objects at 100 ms each, and the end of the streams is recorded over 30 s late. The frozen scenario is this seed without retention |
 | 2256091870115 | A receiver is killed, and told to stop before it has started again, so it never does. The log is rightly kept, as in [459](459-sender-stays-with-a-failed-receiver.md). The checker takes the crash for one that ends. It was left as it is |
 | 356071300124, 1296770310114, 1276077310108 | [157](157-waits-add-up.md). Refusals have backed senders off to their longest rest, and a failure may hit those retries |
 | 3036109190032, 39073190024, 2036077310422 | [105](105-calm-traffic-stops-a-small-log.md). The log holds 16 to 29 segments, and calm traffic fills it before any fault |
