@@ -12,6 +12,9 @@
 A trace of the messages shows the rest as a lack of capacity. The only collector takes about 0.6 s for each reading of a record, and keeps no index. It reads one to refuse it for too many errors, to index it, to list its keys, and for each pull. Calls queue for seconds, so assemblers seem stuck, and each takeover lists the keys from the start again.
 With 1 MB for indexes and nothing else changed, the frozen scenario ends after 62 s and breaks no promise. With 2 kB it is given up at 178 s. The frozen scenario was left as it is.
 
+A later trace shows one call reading 15 adjacent blocks again, each with a fetch of its own, and taking 10 s. One reader for a run of adjacent blocks would fetch each Kafka batch once. That is not built: the indexer ends a block where its reader's interval ends.
+The seed 2105109190059 was thought to be this bug, and has [another cause](vs2-late-trimming-in-fresh-seeds.md).
+
 **Cost.** None yet.
 
 **Tests.** `cargo run -p etg-sim -- --frozen large_records_outgrow_a_tiny_index_cache` is a known failure.
