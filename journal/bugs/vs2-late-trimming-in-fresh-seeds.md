@@ -15,6 +15,8 @@ The guess was that they share two or three known causes. Half do. The others sho
 | 2136091870065 | A table that had just taken its shard over lost the race for a checkpoint to one that was a few windows ahead. It took that for damage, and copied every file anew, for over 140 s. The receiver's flapping only made the table large | It saves nothing until it has reached that checkpoint, and then adopts it | `table_loses_its_checkpoint_to_one_that_is_ahead` |
 | 2105109190059 | After a record of 1.2 MB, each Kafka interval had one offset. Dozens of offsets without a record followed in the same batch, and each fetched all of it. The caches, which had been blamed, had no part in it | Intervals grow while they find no record | `empty_offsets_follow_a_large_record_in_its_batch` |
 
+A plan that only releases more is rare. Without span metrics the offsets move with the range that is read, which made a plan already. Four seeds with span metrics have 35, 75, 98 and 896 plans both before and after.
+
 ## Traced, and left
 
 | Seeds | Cause |
