@@ -41,6 +41,18 @@ impl Horizon {
         if self.is_none() { Self(vec![(LogicalTime(0), window)]) } else { self.clone() }
     }
 
+    /// This horizon without its further steps. It stands still until its start passes `now`, and then [ends](Self::unless_ended).
+    #[must_use]
+    pub fn ending_at(&self, (now, finished_below): (LogicalTime, WindowId)) -> Self {
+        Self(self.0.first().map_or(Vec::new(), |&first| vec![first, (now, finished_below)]))
+    }
+
+    /// What is left at the time `start` of a horizon that is [ending](Self::ending_at).
+    #[must_use]
+    pub fn unless_ended(&self, start: LogicalTime) -> Self {
+        if self.0.last().is_some_and(|it| start <= it.0) { self.clone() } else { Self::default() }
+    }
+
     /// Notes that the windows before `finished_below` are output by `now`, and passes those that were output both by the
     /// time `start` and at least `millis` ago.
     pub fn advance(

@@ -40,7 +40,7 @@ pub struct TablePlan {
     /// No earlier plan lists a block that this window or a later one owns.
     pub unowned_from: WindowId,
     /// The windows that were output within the lookback: see [`Plan::watched_from`](crate::Plan::watched_from). Plans
-    /// without a lookback, and those before version 14, have none.
+    /// before version 14 have none. Once the lookback is turned off, it lasts until all that was listed by then is owned.
     #[serde(default, skip_serializing_if = "Horizon::is_none")]
     pub watched: Horizon,
     /// The windows whose traces may still have spans in senders' queues. Their records count even if retention has deleted

@@ -32,7 +32,15 @@ impl Planner {
     }
 
     fn watched(&self, plan: &Plan) -> Option<Horizon> {
-        let (table, lookback) = (plan.table.as_ref()?, lookback_millis(plan)?);
+        let table = plan.table.as_ref()?;
+        let Some(lookback) = lookback_millis(plan) else {
+            // An error that was listed under a lookback may have relied on the horizon, in place of renewing its trace's
+            // record. So the horizon lasts until the spans around all such errors are owned.
+            return Some(match self.stored.as_deref().and_then(lookback_millis) {
+                Some(_) => table.watched.ending_at((plan.time, plan.finished_below)),
+                None => table.watched.unless_ended(table.remembers_from),
+            });
+        };
         let watched_from = self.stored.as_deref().map(Plan::watched_from).unwrap_or_default();
         let mut horizon = table.watched.or_at(watched_from);
         horizon.advance((plan.time, plan.finished_below), table.remembers_from, lookback);

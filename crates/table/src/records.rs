@@ -393,7 +393,9 @@ impl Past {
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
     pub fn is_watched(&self, plan: &Plan) -> bool {
-        self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())
+        let has_lookback = plan.settings.bounds.lookback.is_some()
+            || plan.table.as_ref().is_some_and(|it| !it.watched.is_none());
+        self.active_in > self.released_in.filter(|_| !has_lookback)
     }
 
     /// Whether it was active within the lookback, so that the window of `plan` looks for it among all spans.
