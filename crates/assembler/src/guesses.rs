@@ -6,7 +6,7 @@
 //!
 //! - A lost part had the records in those of its pages that are intact. If none is, it had those that it gets when it is made
 //!   again without the spans that are given up.
-//! - No trace had a span in a dropped block whose postings are lost.
+//! - No trace had a span in a dropped block whose postings are lost, but those that the part [has listed](etg_store::LookbackMarks).
 //!
 //! **A part that was made from guesses is published only if its digest is confirmed.**
 

@@ -31,6 +31,11 @@ pub enum Doubt {
 }
 
 impl Doubt {
+    /// Whether it says that the trace may have lost spans to the lookback.
+    pub fn blames_lookback(self) -> bool {
+        matches!(self, Self::BeganBeforeLookback | Self::LookbackShortened)
+    }
+
     /// All reasons, each at the index of its discriminant.
     pub const ALL: [Self; 10] = [
         Self::HoldExpired,
@@ -97,6 +102,12 @@ impl Doubts {
     #[must_use]
     pub fn with(self, doubt: Doubt, applies: bool) -> Self {
         Self(self.0 | u32::from(applies) << doubt as u8)
+    }
+
+    /// Those of the reasons that pass `keep`.
+    #[must_use]
+    pub fn filter(self, keep: impl Fn(Doubt) -> bool) -> Self {
+        self.iter().fold(Self::default(), |kept, it| kept.with(it, keep(it)))
     }
 
     /// The union of two sets.

@@ -302,7 +302,11 @@ impl<'a> Repair<'a> {
             Ok(_) if plan.version < Version::NEWEST => {
                 return Err(RebuildError::OtherRules(plan.version));
             }
-            Ok(_) => return Err(RebuildError::Differs(self.read_ranges(plan))),
+            // For a while after a loss of postings, tables mark traces that this one need not.
+            Ok(_) => match (RebuildError::Differs(self.read_ranges(plan)), digest) {
+                (error, Some(digest)) if plan.table.is_some() => (error, digest),
+                (error, _) => return Err(error),
+            },
             Err(error) => match (RebuildError::from(error), digest) {
                 (error @ RebuildError::RecordsAreGone(_), Some(digest)) => (error, digest),
                 (error, _) => return Err(error),

@@ -41,6 +41,8 @@ pub struct LogRecord {
     pub parts_rebuilt: usize,
     /// The parts that it should have rebuilt and did not, each with the reason.
     pub failed_repairs: Vec<String>,
+    /// How many of the newest parts it has refused because the saved tables were lost too.
+    pub repairs_without_table: usize,
 }
 
 /// One try to send one request.

@@ -30,6 +30,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::SpooledTempFile;
 
 use crate::envelope::Envelope;
+use crate::lookback_marks::LookbackMarks;
 use crate::names::{part_name, window_object, window_of};
 use crate::page_map::{Frames, SHARED_START};
 use crate::page_notes::PageNotes;
@@ -94,6 +95,9 @@ pub(crate) struct Header {
     /// As [`PageHeader::repeated`], for that page.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repeated: Vec<Range<u64>>,
+    /// Only a repair reads these.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lookback_marks: Option<LookbackMarks>,
     pub counts: OutputCounts,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub table: Option<TableSummary>,
@@ -189,7 +193,7 @@ pub(crate) struct PageHeader {
     /// The spans that a [superseded](TraceNotes::exported_in) trace had too, by their numbers in the page, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repeated: Vec<Range<u64>>,
-    /// Set in the pages that are written last.
+    /// Set in the pages of records that are written last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<SpareDigest>,
 }
@@ -202,11 +206,13 @@ impl PageHeader {
 }
 
 /// A copy of these fields of a part's [`Header`]. Until a later plan has the digest, nothing else could verify a repair.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct SpareDigest {
     pub plan: u64,
     pub digest: u64,
     pub gaps: u32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lookback_marks: Option<LookbackMarks>,
 }
 
 impl Header {

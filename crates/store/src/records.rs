@@ -3,7 +3,7 @@
 //! If the saved tables are lost, only these say which traces are output already, and which spans a held trace had in
 //! segments that were dropped. So their pages outlive the part, and are then found by their names.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::WindowId;
@@ -14,7 +14,7 @@ use object_store::path::Path;
 
 use crate::envelope::Envelope;
 use crate::names::{WINDOWS_PER_FOLDER, part_name, window_of};
-use crate::part::{FOR_TABLE, HELD, PageHeader, SAMPLED_RECORDS, table_page};
+use crate::part::{FOR_TABLE, HELD, PageHeader, SAMPLED_RECORDS, SpareDigest, table_page};
 use crate::{Store, StoreError, StoredPlan};
 
 /// The records of one part, a page at a time.
@@ -120,7 +120,15 @@ impl Store {
         plan: &StoredPlan,
         shard: Shard,
     ) -> Result<Option<(u64, u32)>, StoreError> {
-        let (window, mut found) = (plan.window, BTreeSet::new());
+        Ok(self.spare_header(plan, shard).await?.map(|it| (it.digest, it.gaps)))
+    }
+
+    pub(crate) async fn spare_header(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+    ) -> Result<Option<SpareDigest>, StoreError> {
+        let (window, mut found) = (plan.window, BTreeMap::new());
         for (name, _) in
             self.list_records(window..window.next(), window).await?.names(window, shard)
         {
@@ -129,9 +137,9 @@ impl Store {
                 header => header?,
             };
             let spare = header.and_then(|it| it.part).filter(|it| it.plan == plan.checksum());
-            found.extend(spare.map(|it| (it.digest, it.gaps)));
+            found.extend(spare.map(|it| ((it.digest, it.gaps), it)));
         }
-        Ok(found.pop_first().filter(|_| found.is_empty()))
+        Ok(found.pop_first().filter(|_| found.is_empty()).map(|it| it.1))
     }
 
     /// Finds the records of `windows` without their parts, and the saved rows of those from `held_from` on. It cannot

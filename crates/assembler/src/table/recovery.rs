@@ -65,6 +65,8 @@ impl Assembler {
             let mut table =
                 Table::open(self, (&plan, shard), gaps.clone(), saved, damaged_in).await?;
             table.guesses = guesses;
+            let marks = self.store.lookback_marks(&plan, shard, gaps.0.len()).await?;
+            table.original_marks = marks.filter(|it| it.is_degraded || guesses.is_some());
             if plan.may_sample() {
                 table.stored_takers =
                     Some(self.store.traces_that_have_taken((plan.window, shard)).await?);
@@ -118,6 +120,7 @@ impl<'a> Table<'a> {
             assembler,
             guesses: None,
             stored_takers: None,
+            original_marks: None,
             is_standby: false,
             surveys_alike_from: None,
             sharding: table.sharding,

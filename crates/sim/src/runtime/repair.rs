@@ -82,7 +82,7 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
     let report = Repair { assembler: &assembler, trusts_streams: true }.run().await?;
     let digests_after = digests(&store, &newest).await?;
 
-    // The marks of a part can depend on segments that a short log has dropped, of which only the saved tables know.
+    // A part can depend on segments that a short log has dropped, of which only the saved tables know.
     // If those are lost too, a repair must say so and publish nothing.
     let (now, Record { log: record, tables_damaged, .. }) = (sim.now(), &mut sim.state().record);
     let is_trimmed = |&(slot, number): &(u32, u64)| {
@@ -106,6 +106,8 @@ async fn try_with(sim: &Sim, windows_damaged: u64) -> Result<(), StoreError> {
         };
         if is_excused && part.window == newest.window {
             expected[part.shard as usize] = None;
+            record.repairs_without_table +=
+                usize::from(matches!(reason, RebuildError::TableIsGone));
         } else if part.window >= newest.window || matches!(reason, RebuildError::Differs(_)) {
             record.failed_repairs.push(format!("at {now:?}, {part}: {reason}"));
         }
