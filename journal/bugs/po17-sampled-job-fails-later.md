@@ -42,3 +42,18 @@ Those five of 400 seeds then passed, as did 400 fresh ones from 683500000. Two a
 
 **What remains.** If retention has deleted the sampled trace, the error trace lacks those spans and is marked. The copies do not count towards `--retain-size`.
 The trace can be whole and still be marked `began_before_lookback`, as nothing proves that the sampled trace was watched without a break. Late records that an earlier release wrote are not found.
+
+## What an independent reading found
+
+| Finding | Fix |
+|---|---|
+| **A partial trace lost its mark.** A short root was output as sampled, a child came when it was no longer watched, and an error came after that child's postings had expired. The taken root closed the only open end | A trace that gains a span in this way is marked, unless the sampled output is proven complete. So a whole one is now marked however long ago it was sampled, as it was before within the expired postings |
+| A part of an unfinished window was skipped in silence, although a release in it has spans that are up to two lookbacks old | The trace is marked if it is known to lack one of them. This takes a backlog, and has no test |
+| A record of over 256 spans has no hashes, so its part was read only for a trace that seemed partial, and its loss made no mark | A part that is older than all of the row's blocks counts as lacked |
+| Lifting `lookback_shortened` could leave a trace unmarked that had lost a span from before its lookback, as the expired postings were not searched | A trace that is older and longer than its lookback gets `began_before_lookback` instead |
+| A span that the row had ahead counted as lacked. With the first fix, that marked a whole trace in the frozen `sampled_traces_make_a_span_seem_usual` | Those count as present |
+| Only the first read of each part was under the watchdog | All are |
+
+The first has the script `sampled::an_error_trace_that_takes_its_root_from_the_sampled_output_…`, and the third and fourth have unit tests.
+
+One finding was only read, and stays. A late record that was over the limit on exports counts as exported with its trace, so exporters leave its spans out of the error trace too.

@@ -9,7 +9,7 @@ use std::ops::Range;
 use etg_core::{Doubt, Doubts, Export, Plan, WindowId};
 use etg_index::EntryHash;
 
-use crate::records::{Past, Record};
+use crate::records::{BlockId, Past, Record};
 
 /// What the records of one sampled trace say about its output.
 #[derive(Debug, Default)]
@@ -56,6 +56,11 @@ impl SampledOutputs {
         self.has_release && self.past.is_watched(plan) && self.past.is_recent(plan)
     }
 
+    /// Whether the release of the sampled trace had all of `block`, unless it was marked.
+    pub fn has_had(&self, block: BlockId) -> bool {
+        self.has_release && !self.past.lacks(block)
+    }
+
     /// The window that has released the sampled trace, if exporters have sent that.
     pub fn exported_in(&self) -> Option<WindowId> {
         self.past.released_in.filter(|_| matches!(self.past.export, Export::Sent(_)))
@@ -67,15 +72,18 @@ impl SampledOutputs {
     }
 
     /// The parts to read, oldest first, for an error trace that `has` a span or not, or cannot tell. Where the records do not
-    /// settle it, a part is read only if the trace `seems_partial`.
+    /// settle it, a part is read only if the trace `seems_partial`, or if the part is older than `listed_from`, which is the first
+    /// plan that lists a span of the row.
     pub fn to_read(
         &self,
         has: impl Fn(EntryHash) -> Option<bool>,
+        listed_from: WindowId,
         seems_partial: bool,
     ) -> Vec<SampledOutput> {
         let output = |(&window, hashes): (&WindowId, &Vec<EntryHash>)| {
-            let is_lacked = hashes.iter().any(|&it| has(it) == Some(false));
             let is_unsettled = hashes.is_empty() || hashes.iter().any(|&it| has(it).is_none());
+            let is_lacked = hashes.iter().any(|&it| has(it) == Some(false))
+                || is_unsettled && window < listed_from;
             (is_lacked || is_unsettled && seems_partial)
                 .then_some(SampledOutput { window, is_lacked })
         };
@@ -96,8 +104,8 @@ pub enum SampledSpans {
     Settled,
     /// That output had all its spans from before its first error, so it has lost none by a shortened lookback.
     Complete,
-    /// The row lacks some that cannot be had.
-    Lost,
+    /// The row lacks some that cannot be had. Or it has taken some, and nothing shows that the trace had no others in between.
+    Unproven,
 }
 
 impl SampledSpans {
@@ -106,18 +114,13 @@ impl SampledSpans {
         self == Self::Stored || may_lack && matches!(self, Self::Unknown | Self::Recorded)
     }
 
-    /// The marks of a trace that would otherwise have these `doubts`.
-    pub fn doubts(self, doubts: Doubts) -> Doubts {
-        let kept =
-            doubts.iter().filter(|&it| self != Self::Complete || it != Doubt::LookbackShortened);
-        let kept = kept.fold(Doubts::default(), |all, it| all.with(it, true));
-        kept.with(Doubt::BeganBeforeLookback, self == Self::Lost && doubts.is_empty())
+    /// The marks of a trace that would otherwise have these `doubts`. Nothing proves that a trace has all its spans
+    /// if it `has_outlasted` the lookback, even if it has all that a shorter one would have cost it.
+    pub fn doubts(self, doubts: Doubts, has_outlasted: bool) -> Doubts {
+        let kept = doubts.filter(|it| self != Self::Complete || it != Doubt::LookbackShortened);
+        let is_unproven = self == Self::Unproven || self == Self::Complete && has_outlasted;
+        kept.with(Doubt::BeganBeforeLookback, is_unproven && kept.is_empty())
     }
-}
-
-/// Whether one of these `doubts` says that the trace may have lost spans to the lookback.
-pub fn blames_lookback(doubts: Doubts) -> bool {
-    doubts.iter().any(|it| matches!(it, Doubt::BeganBeforeLookback | Doubt::LookbackShortened))
 }
 
 #[cfg(test)]
@@ -125,6 +128,13 @@ mod tests {
     use etg_span::TraceId;
 
     use super::*;
+
+    #[test]
+    fn a_complete_output_vouches_only_for_what_a_shortened_lookback_has_cost() {
+        let shortened = Doubts::default().with(Doubt::LookbackShortened, true);
+        let marks = [false, true].map(|it| SampledSpans::Complete.doubts(shortened, it).names());
+        assert_eq!(marks, ["", "began_before_lookback"]);
+    }
 
     #[test]
     fn a_part_is_read_if_it_has_a_lacking_span_or_may_have_one_of_a_trace_that_seems_partial() {
@@ -138,10 +148,12 @@ mod tests {
         ] {
             outputs.add(record, &(WindowId(0)..WindowId(9)));
         }
-        let read = |seems_partial| {
-            let parts = outputs.to_read(|it| Some(it.0 > 1), seems_partial);
+        let read_from = |listed_from, seems_partial| {
+            let parts = outputs.to_read(|it| Some(it.0 > 1), WindowId(listed_from), seems_partial);
             Vec::from_iter(parts.iter().map(|it| (it.window.0, it.is_lacked)))
         };
+        assert_eq!(read_from(3, false), [(1, true), (2, true)], "an older part is not read");
+        let read = |seems_partial| read_from(2, seems_partial);
         assert_eq!((read(false), read(true)), (vec![(1, true)], vec![(1, true), (2, false)]));
     }
 }

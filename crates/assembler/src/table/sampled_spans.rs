@@ -17,14 +17,16 @@ use etg_span::{Shard, TraceId, TraceKey};
 use etg_store::{Checkpoint, NextTrace, Sections, Store, StoreError, TakenSpans, Traces};
 use etg_stream::{Position, StreamId};
 use etg_table::{
-    IndexKind, Record, SampledOutput, SampledOutputs, SampledSpans, extension_key, late_span_key,
+    IndexKind, Posting, Record, SampledOutput, SampledOutputs, SampledSpans, extension_key,
+    late_span_key,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::Table;
 use super::examining::Due;
 use super::rows::Kept;
+use super::search::{for_each_posting, lacks};
 use super::spans::Span;
+use super::{Table, table_of};
 use crate::Assembler;
 use crate::large_contexts::Shortener;
 use crate::sorter::SpillError;
@@ -61,7 +63,7 @@ fn unless_lost<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> 
 }
 
 /// Copies the spans that `parts` have of the trace `id` into pieces of the part `to` in `store`. The result is complete if each
-/// of them had the trace, and no mark on it but one for a hold that was over while spans still came.
+/// of them had the trace, and no mark on it but for a hold or a reach that was over while spans still came.
 async fn copy_spans(
     assembler: &Assembler,
     (store, to): (&Store, (WindowId, Shard)),
@@ -85,7 +87,10 @@ async fn copy_spans(
             if piece.id == id {
                 framed.extend_from_slice(&piece.framed);
                 (bytes, has_ended) = (bytes + piece.framed.len(), piece.is_last);
-                taken.is_complete &= piece.doubts.iter().all(|it| it == Doubt::HoldExpired);
+                taken.is_complete &= piece
+                    .doubts
+                    .iter()
+                    .all(|it| matches!(it, Doubt::HoldExpired | Doubt::ReachShortened));
             }
             if framed.len() >= PIECE_BYTES {
                 let written = store.write_taken_piece(to, &framed);
@@ -93,7 +98,8 @@ async fn copy_spans(
                 framed.clear();
             }
             if !has_ended {
-                reading = unless_lost(traces.next().await)?.map(|next| (traces, next));
+                let next = assembler.watchdog.during(traces.next()).await;
+                reading = unless_lost(next)?.map(|next| (traces, next));
             }
         }
         taken.has_lost |= !has_ended && (part.is_lacked || bytes >= TAKEN_BYTES_MAX);
@@ -129,13 +135,15 @@ impl Table<'_> {
         let mut note_output = |hash| copies.extend(is_exported.then(|| late_span_key(key, hash)));
         outputs.known_spans().for_each(&mut note_output);
         let (store, taken) = self.settle_taken(plan, due, &outputs, seems_partial).await?;
-        let (mut has_all, part) = (true, (plan.window, self.shard));
+        let (mut has_all, mut has_gained, part) = (true, false, (plan.window, self.shard));
         for checksum in taken.pieces {
             let read = self.assembler.watchdog.during(store.read_taken_piece(part, checksum));
             match read.await? {
-                Some(framed) => self
-                    .add_taken(plan, due, &framed, &mut note_output)
-                    .map_err(SpillError::from)?,
+                Some(framed) => {
+                    has_gained |= self
+                        .add_taken(plan, due, &framed, &mut note_output)
+                        .map_err(SpillError::from)?
+                }
                 None => has_all = false,
             }
             self.yield_if_busy().await;
@@ -143,9 +151,9 @@ impl Table<'_> {
         // What has expired of the trace is judged by its spans, which are now more.
         due.expired = None;
         due.sampled_spans = match (has_all && !taken.has_lost, taken.is_complete) {
-            (false, _) => SampledSpans::Lost,
-            (true, false) => SampledSpans::Settled,
             (true, true) => SampledSpans::Complete,
+            (true, false) if !has_gained => SampledSpans::Settled,
+            _ => SampledSpans::Unproven,
         };
         Ok(())
     }
@@ -162,20 +170,23 @@ impl Table<'_> {
         let look = |Kept { row, .. }: &mut Kept| {
             // To lift the mark of a shortened lookback, the marks of all outputs must be read.
             let reads_all = row.pulled.doubts.iter().any(|it| it == Doubt::LookbackShortened);
-            let has = |it| (!row.pulled.has_overflowed && !reads_all).then(|| row.pulled.has(it));
+            let listed_from = row.pulled.blocks.first().map_or(WindowId(0), |it| it.window());
+            let (is_known, ahead) = (!row.pulled.has_overflowed && !reads_all, row.hashes_ahead());
+            let has = |it| is_known.then(|| row.pulled.has(it) || ahead.contains(&it));
             (
-                outputs.to_read(has, seems_partial || reads_all),
+                outputs.to_read(has, listed_from, seems_partial || reads_all),
                 reads_all,
                 row.as_pending().map(|it| it.since),
             )
         };
         let found = self.rows.with(due.key, due.id, look).map_err(SpillError::from)?;
         let (mut parts, reads_all, since) = found.expect("it was touched");
-        // An unfinished window may not be published yet. Its spans are too new to have left any lookback but the shortest.
-        let has_unfinished = parts.iter().any(|it| it.window >= plan.finished_below);
-        parts.retain(|it| it.window < plan.finished_below);
+        // An unfinished window may not be published yet, so its spans cannot be had.
+        let unfinished =
+            parts.split_off(parts.partition_point(|it| it.window < plan.finished_below));
+        let has_lost = unfinished.iter().any(|it| it.is_lacked);
         if parts.is_empty() && due.sampled_spans != SampledSpans::Stored {
-            return Ok((assembler.store.clone(), TakenSpans::default()));
+            return Ok((assembler.store.clone(), TakenSpans { has_lost, ..TakenSpans::default() }));
         } else if let Some(taken) =
             assembler.watchdog.during(assembler.store.taken_spans(part, due.id)).await?
         {
@@ -186,10 +197,38 @@ impl Table<'_> {
             if self.stored_takers.is_some() { Store::in_memory() } else { assembler.store.clone() };
         let mut taken = copy_spans(assembler, (&store, part), due.id, &parts).await?;
         let failed_in = assembler.plans.outline(since.unwrap_or(plan.window)).await?;
-        taken.is_complete &= reads_all && !has_unfinished && outputs.is_watched_in(&failed_in.plan);
+        taken.has_lost |= has_lost;
+        taken.is_complete = taken.is_complete
+            && reads_all
+            && unfinished.is_empty()
+            && (outputs.is_watched_in(&failed_in.plan)
+                || self.has_had_dropped_blocks(plan, due, outputs).await?);
         let taken =
             assembler.watchdog.during(store.settle_taken_spans(part, due.id, taken)).await?;
         Ok((store, taken))
+    }
+
+    /// Whether the release of the sampled `outputs` had every block that the postings show the row of `due` to lack.
+    async fn has_had_dropped_blocks(
+        &mut self,
+        plan: &Plan,
+        due: &Due,
+        outputs: &SampledOutputs,
+    ) -> Result<bool, CallError> {
+        let (unknown_before, _) = self.indexes.state.lock().unwrap().unknown_before;
+        let mut has_had_all = unknown_before <= table_of(plan).remembers_from;
+        let take = |key, value: &[u8], windows: &Range<WindowId>| {
+            let check = |Kept { row, .. }: &mut Kept| {
+                for_each_posting(value, windows, |Posting { block, .. }| {
+                    has_had_all &= outputs.has_had(block) || !lacks(row, block, &self.unowned);
+                })
+            };
+            self.rows.with(key, due.id, check).map_err(SpillError::from)?.transpose()?;
+            Ok(ControlFlow::Continue(()))
+        };
+        let index = (IndexKind::Postings, plan.first_plan_needed..plan.window.next());
+        _ = self.indexes.find(self.assembler, index, &[due.key], take).await?;
+        Ok(has_had_all)
     }
 
     /// Finds the traces of `batch` that have any record as sampled traces. Few do, and one lookup serves all.
@@ -236,16 +275,18 @@ impl Table<'_> {
         Ok(outputs)
     }
 
-    /// Adds some `framed` items to the spans that the row of `due` has ahead.
+    /// Adds some `framed` items to the spans that the row of `due` has ahead. Returns whether the row lacked any.
     fn add_taken(
         &mut self,
         plan: &Plan,
         due: &Due,
         framed: &[u8],
         mut note_output: impl FnMut(EntryHash),
-    ) -> std::io::Result<()> {
+    ) -> std::io::Result<bool> {
         let (format, rules) = (self.assembler.manifest.input, plan.rules());
-        let mut shortener = Shortener::new(format);
+        let (mut shortener, mut has_gained) = (Shortener::new(format), false);
+        let ahead =
+            self.rows.with(due.key, due.id, |it| it.row.hashes_ahead())?.unwrap_or_default();
         for item in format.items(framed) {
             let index = RecordIndex::of(format, item, &rules, self.secret).ok();
             let hash = index.and_then(|it| it.span_hashes().next());
@@ -255,9 +296,12 @@ impl Table<'_> {
             // A part does not record where a span stood in the streams. It stood before all that were pulled.
             let span = Span::new(hash, (StreamId(0), Position(0)), context, item.span);
             let ids = self.spans.intern(span.context);
-            let push = |it: &mut Kept| self.spans.push(&mut it.spans_ahead, span, ids);
+            let push = |it: &mut Kept| {
+                has_gained |= !it.row.pulled.may_have(hash) && !ahead.contains(&hash);
+                self.spans.push(&mut it.spans_ahead, span, ids)
+            };
             self.rows.with(due.key, due.id, push)?.transpose()?;
         }
-        Ok(())
+        Ok(has_gained)
     }
 }

@@ -259,6 +259,25 @@ fn a_sampled_trace_that_fails_much_later_has_all_its_spans_as_an_error_trace() {
     }
 }
 
+/// The job is no longer watched when its second span comes, and nothing is left of that span when the job fails. The span that
+/// the error trace takes is the parent of the error, so no open end shows the loss.
+#[test]
+fn an_error_trace_that_takes_its_root_from_the_sampled_output_is_marked_for_a_span_in_between() {
+    let policy = format!("{{name: roots, type: and, and: {{and_sub_policy: [{ROOT}]}}}}");
+    let job = [
+        SdkSpan::new(Role::Server).enters(0, 1.0).lasts(0.01),
+        at(60.0).child_of(0),
+        at(250.0).child_of(0).failed(),
+    ];
+    let script = sampling(&[&policy]).lookback_seconds(20.0).hold_seconds(8.0).sdk_trace(&job);
+    let script = (1..52).fold(script, |it, time| it.sdk_trace(&[at(f64::from(5 * time))]));
+    let script = script.true_clocks().declares(|it| it.patience_millis = 60_000);
+    let Record { counts, output, .. } = script.check();
+    let spans = output.split(|&it| it == b'\n').filter(|it| !it.is_empty()).count();
+    assert_eq!((counts.traces, spans), (1, 2));
+    assert_eq!(counts.possibly_incomplete, 1, "the trace is partial and has no mark");
+}
+
 /// The simulator makes every part again from a store that has kept everything, so what was gone at the time must be recorded.
 #[test]
 fn an_error_trace_whose_sampled_spans_have_expired_is_marked_and_comes_out_the_same_again() {
