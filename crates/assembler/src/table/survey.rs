@@ -28,6 +28,8 @@ pub struct Survey<'a> {
     longest_logical_millis: u64,
     /// The last end of the spans that began before the lookback, and whether one of those is an error.
     old: Option<(u64, bool)>,
+    /// An error was due within a lookback of the forgotten spans, although it need not be as old as they are.
+    has_late_error: bool,
     /// The first start of a span without a parent.
     root_millis: Option<u64>,
     services: &'a mut Services,
@@ -90,6 +92,7 @@ impl<'a> Survey<'a> {
             starts: [None; 2],
             longest_logical_millis: 0,
             old: None,
+            has_late_error: false,
             root_millis: None,
             services,
             outlines,
@@ -225,7 +228,9 @@ impl<'a> Survey<'a> {
             // Any span of a sampled trace may have been its trigger.
             is_error = self.row.class() == etg_table::Class::Sampled
                 || Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
-            findings.has_old_error |= is_error;
+            self.has_late_error |= is_error;
+            findings.has_old_error |=
+                is_error && is_old && (!is_long || end_nanos / 1_000_000 <= forgotten_millis);
         }
         if is_old {
             let (end_millis, has_error) = self.old.unwrap_or_default();
@@ -270,6 +275,11 @@ impl<'a> Survey<'a> {
     /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
     pub fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
+        // A span that is longer than the lookback explains the old start, and has a mark of its own.
+        let lookback_millis = self.row.lookback_millis(self.window, self.findings.searched_from);
+        let is_marked_for_length = self.longest_logical_millis > lookback_millis
+            && self.window.plan.settings.hold.is_some();
+        self.findings.has_old_error |= self.has_late_error && !is_marked_for_length;
         self.findings.is_as_old_as_expired_postings |=
             self.findings.has_old_start && self.is_as_old_as_expired_postings();
         self.findings.predates_expired_postings =
