@@ -473,7 +473,7 @@ file=table/src/records.rs
 plant copies-are-late 'copies_neither_prolong a_copy_after_the_lookback' \
     'hashes.iter().map(|hash| hash.0.to_le_bytes()).collect()' 'Vec::new()'
 plant released-trace-is-not-watched a_span_within_the_lookback \
-    'self.active_in > self.released_in.filter(|_| plan.settings.bounds.lookback.is_none())' 'false'
+    'self.active_in > self.released_in.filter(|_| !has_lookback)' 'false'
 
 file=planner/src/learning/mod.rs
 plant nothing-is-learned 'silence_the_sample_has_confirmed a_caller_from_outside a_peer_that_sends_no awaits_a_peer_whose second_consumer_group' \
@@ -1018,6 +1018,14 @@ file=assembler/src/table/triggering.rs plant times-are-not-compared-with-the-loo
 file=assembler/src/table/saved_times.rs plant times-are-not-saved finds_the_times_of_the_lookback 'table_of(plan).compares.is_none()' 'table_of(plan).compares.is_some()'
 
 # For how long a released trace gains late spans.
+file=assembler/src/table/recovery.rs
+plant repair-ignores-the-listed-marks is_repaired_without_the_saved_tables \
+    'it.is_degraded || guesses.is_some()' 'false'
+
+file=assembler/src/table/sampled_spans.rs
+plant taken-spans-vouch-for-the-rest takes_its_root_from_the_sampled_output \
+    '!it.row.pulled.may_have(hash)' 'false'
+
 file=planner/src/horizons.rs
 plant watch-begins-with-the-oldest-block 'on_quiet_streams_a_held_trace is_watched_from_its_output' \
     'self.watched(plan)' 'self.watched(plan).filter(|_| false)'
@@ -1027,7 +1035,7 @@ plant records-outlive-the-patience expire_with_the_senders_patience \
     'plan.settings.senders.patience_millis' '3_600_000'
 file=table/src/row.rs
 plant delayed-span-does-not-renew watched_for_another_lookback '!released.past.is_recent(plan)' 'false'
-plant delayed-span-does-not-renew '' 'has_new_span && plan.settings.bounds.lookback.is_some()' \
+plant delayed-span-does-not-renew '' 'has_new_span && has_lookback' \
     'has_new_span && released.past.is_recent(plan)'
 plant delayed-span-searches-nothing does_not_hide_the_lookback \
     'Self::late(id, Released { past, may_be_old, has_failed_again: false }, has_missed_none)' \

@@ -1,6 +1,6 @@
 # 1105. A part that is made again has another digest
 
-**Status:** fixed in version 14
+**Status:** partly fixed
 
 **Found by** the simulator.
 
@@ -18,3 +18,6 @@ In that case only a trace that seemed old by a *right* clock was marked.
 **Tests.** The frozen `part_differs_after_a_long_stall`, which was a known failure.
 
 **What remains.** The plans know only the clock that is furthest ahead. A table without its postings still misses a trace whose spans all come from a second clock that is ahead by much less.
+A repair is [no longer affected](361-repair-beside-damaged-tables.md). But without postings, a partial trace whose root was resent from such a clock has the same spans at the same times as a whole one. Marking both fails `fast_clock_beside_damaged_tables`, and marking
+neither fails `marks::a_second_clock_that_is_ahead_hides_no_loss_…`, which is a known failure. The seed 389109190139 is the cost above: the trace began at 48.2 s, and a forgotten span from a fast clock had ended at 49.2 s. It is frozen as the known failure
+`clock_ahead_marks_a_whole_trace_beside_damaged_tables`. Only a second copy of the postings would decide both.

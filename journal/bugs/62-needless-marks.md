@@ -41,3 +41,6 @@ An error counts as late if it was due within a lookback of the forgotten spans. 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.
 `cargo test -p etg --test program a_clock_that_is_ahead_hides` tests it.
+
+**Looking the trace up in the expired postings** would spare a whole trace whose error is late by less than a lookback, as in `slow_clock_and_a_delayed_error_mark_a_whole_trace`. It was rejected on paper: a trace that did begin an hour ago has no postings of its
+first spans, and `a_span_that_seems_to_have_ended_long_before_its_root_began_…` demands the mark for that very input.

@@ -175,7 +175,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 342 | [A late consumer that names a span below its message revokes no excuse](342-consumer-names-a-span-below-its-message.md) | fixed |
 | 343 | [After a suspension of the machine, traces are partial and have no mark](343-suspended-machine.md) | fixed |
 | 360 | [Without a load balancer, a receiver's drain delays and marks traces](360-drain-without-a-balancer.md) | no fix is possible |
-| 361 | [A repair of the newest part can be refused if the saved tables are damaged too](361-repair-beside-damaged-tables.md) | partly fixed |
+| 361 | [A repair of the newest part can be refused if the saved tables are damaged too](361-repair-beside-damaged-tables.md) | fixed |
 | 362 | [Three simulations have waits that their faults do not explain](362-three-long-waits.md) | fixed |
 | 400 | [A part that cannot be rebuilt blocks the repair of all later ones](400-one-part-blocks-a-repair.md) | fixed |
 | 401 | [A record that cannot be decoded ends its list in silence](401-records-end-in-silence.md) | fixed |
@@ -259,7 +259,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | 1102 | [Retention reads the same plans in every pass](1102-retention-rereads-plans.md) | fixed |
 | 1103 | [Span metrics wait for good for records that were given up](1103-counting-waits-for-a-gap.md) | fixed |
 | 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | partly fixed |
-| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | fixed |
+| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | partly fixed |
 | 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |

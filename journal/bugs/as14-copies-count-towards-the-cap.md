@@ -17,3 +17,5 @@
 **Tests.** The table's `copies_do_not_count_towards_the_cap`.
 
 **What remains.** A trace within about 1,250 entries of the cap can still be cut, with its mark, by as few copies. Beyond 32,768 spans, copies are taken to be of the average size.
+`a_few_copies_do_not_take_a_trace_over_the_cap` is a known failure. Cutting only beyond the estimate's error would mend it, but would hold a trace of 500,001 distinct spans, which the other test forbids.
+Counting the hashes that the filter has surely not seen depends on their order, and a rebuilt table pulls in another. A table that stores each span once can count exactly.

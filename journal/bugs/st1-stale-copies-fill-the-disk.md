@@ -21,3 +21,6 @@ The snapshots of a growing trace still count towards `--retain-size`, and can ta
 
 **Tests.** In the simulator's `saved_rows`: `a_growing_trace_takes_saved_space_in_proportion_to_its_length`, in which four times the length took 18.5 times the space, and `one_held_trace_does_not_keep_the_copies_of_all_that_are_released_meanwhile`.
 Both failed before. `each_takeover_finds_all_spans_of_a_trace_that_was_saved_in_pieces` guards the restoring.
+
+`saved_rows::saved_rows_stay_within_the_size_that_the_store_retains` is a known failure. Taking the rows off `--retain-size` was rejected on paper: finished traces would then be deleted for held ones, which is the harm above, and also on a disk with room.
+Saving fewer rows is no option either, since a short log drops their blocks. The guards against a full disk go by its free space, and so do see the rows. Snapshots lie in immutable parts, so only storing each span once removes their share.

@@ -332,6 +332,16 @@ fn copies_do_not_count_towards_the_cap() {
 }
 
 #[test]
+fn a_few_copies_do_not_take_a_trace_over_the_cap() {
+    let (scene, entered) = (Scene::at(16), entered(9));
+    let mut row = scene.row(&[]);
+    for spans in [HELD_ENTRIES_MAX - 200, 400] {
+        row.pulled.add_all((1..spans).map(|n| (block(9), &entered, span(100 + n), 0)));
+    }
+    assert!(!row.is_due(&scene.window()), "copies cut the trace");
+}
+
+#[test]
 fn a_row_with_more_routes_than_it_remembers_is_exposed_by_any_of_them() {
     let route = |number| etg_core::Route::of_connection(etg_core::ConnectionId(number));
     let is_held = |routes| {

@@ -254,6 +254,20 @@ fn a_short_log_whose_saved_table_is_lost_still_marks_the_trace_that_lost_a_span(
     }
 }
 
+/// The simulator tries a repair at 96 s. Several pairs of traces end around then, so that the newest part has one of them.
+#[test]
+fn a_part_that_a_short_log_has_marked_is_repaired_without_the_saved_tables() {
+    let pair = |n: u32| {
+        let error_at = 86.0 + f64::from(n) / 5.0;
+        [slow_failure(20.0, error_at), slow_failure(error_at, error_at)]
+    };
+    let traces = Vec::from_iter((0..25).flat_map(pair));
+    let script = short_log(&Vec::from_iter(traces.iter().map(|it| &it[..])));
+    let record = script.fault(95.999..95.999, Tables(TableDamage::AllLost)).check();
+    assert_eq!(marked(&record, LookbackShortened)[..2], [0, 2]);
+    assert_eq!(record.log.repairs_without_table, 0, "the repair refuses the newest part");
+}
+
 /// One trace gets 12,000 spans a second for so many `seconds` and fails at `error_at`, among traces of one error each.
 /// The leader is `away` for so many seconds from then on, and is replaced later. The usual checkers take too long for
 /// such a trace, so this checks that each span is output once.
@@ -364,6 +378,25 @@ fn nor_does_one_whose_clock_is_ahead() {
         assert_eq!(marked(&record, BeganBeforeLookback), [0], "a partial trace has no mark");
         assert_eq!(record.counts.possibly_incomplete, 1);
     }
+}
+
+/// The same for a clock that is 38 s ahead, beside one that is an hour ahead. The lost span's block and its postings are gone.
+#[test]
+fn a_second_clock_that_is_ahead_hides_no_loss_from_a_table_without_postings() {
+    let at = |span: SdkSpan, stream, time: f64| span.enters(stream, time).ended_at(time + 38.0);
+    let step = || SdkSpan::new(Internal).child_of(0);
+    let (lost, error) = (at(step(), 1, 20.0), at(step().failed(), 1, 70.0));
+    let copied = at(SdkSpan::new(Server), 0, 20.0).enters(0, 55.0);
+    let script = Script::topic(2).reach_seconds(2.0).hold_seconds(30.0).lookback_seconds(20.0);
+    let script = script.deletes_released_records().sdk_trace(&[copied, lost, error]);
+    let script = script.sdk_trace(&[SdkSpan::new(Server).enters(0, 21.0).ended_at(3_621.0)]);
+    let script = busy(script, 80).true_clocks();
+    assert_eq!(marked(&script.check(), BeganBeforeLookback), [0], "not even postings show it");
+    let script = script.fault(67.1..67.1, Tables(TableDamage::AllLost));
+    let nodes = [Assembler(0), Assembler(1), Collector(0), Collector(1), Collector(2)];
+    let script = script.fault_of_each(67.0..67.5, Crash, &nodes);
+    let record = run(&script.scenario());
+    assert_eq!(marked(&record, BeganBeforeLookback), [0], "a partial trace has no mark");
 }
 
 /// Its call was sent again, long after it had ended. Little more has been forgotten than before the change.

@@ -29,6 +29,15 @@ fn a_growing_trace_takes_saved_space_in_proportion_to_its_length() {
 }
 
 #[test]
+fn saved_rows_stay_within_the_size_that_the_store_retains() {
+    const BYTES: u64 = 100_000;
+    let script = (0..10).fold(long_lookback(), |it, _| it.sdk_trace(&job(1, 120, 1_000)));
+    let script = script.true_clocks().layout(|it| it.retention.bytes = Some(BYTES));
+    let bytes = unmarked(&script).saved_rows_bytes;
+    assert!(bytes <= BYTES, "no limit counts the {bytes} bytes of saved rows");
+}
+
+#[test]
 fn each_takeover_finds_all_spans_of_a_trace_that_was_saved_in_pieces() {
     let script = long_lookback().sdk_trace(&job(1, 200, 1_000)).true_clocks();
     let calm = unmarked(&script);
