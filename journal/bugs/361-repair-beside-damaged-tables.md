@@ -27,7 +27,7 @@ The seed 2148109190079 showed the reverse. A table without postings had marked a
 | Always take the listed marks in a repair | On paper. The simulator would no longer see a table that derives other marks, as in [SD1](sd1-new-table-skips-expired-blocks.md) |
 | **List them in the header and beside the digest's copy. Take them if the writer lacked postings, or if the derived part differs** | Chosen (`store/src/lookback_marks.rs`) |
 
-**Cost.** About 25 to 55 bytes, twice, for each trace with one of these two marks. No request, but one for each part that is repaired. A part that is refused is now made twice.
+**Cost.** About 25 to 55 bytes, twice, for each trace with one of these two marks. A part with over 4,096 of them lists none, since every reader parses its header, and can still be refused. No request, but one for each part that is repaired. A part that is refused is now made twice.
 
 **Tests.** The frozen `marks_of_lost_postings_are_made_again`, and the script `marks::a_part_that_a_short_log_has_marked_is_repaired_without_the_saved_tables`.
 

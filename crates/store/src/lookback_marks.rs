@@ -21,15 +21,21 @@ pub struct LookbackMarks {
 }
 
 impl LookbackMarks {
+    /// A part with more lists none, so that its header grows by at most 220 kB. A repair must then derive them.
+    const MARKED_MAX: usize = 4_096;
+
     pub(crate) fn add(&mut self, section: Section, id: u128, doubts: Doubts) {
         let marks = doubts.filter(Doubt::blames_lookback);
-        self.marked.extend((!marks.is_empty()).then_some(((section as u8, id), marks)));
+        if !marks.is_empty() && self.marked.len() <= Self::MARKED_MAX {
+            self.marked.push(((section as u8, id), marks));
+        }
     }
 
     /// What a part stores of them. Most parts need to store nothing.
     pub(crate) fn sealed(mut self, is_degraded: bool) -> Option<Self> {
         self.marked.sort_unstable_by_key(|it| it.0);
-        Some(Self { is_degraded, ..self }).filter(|it| *it != Self::default())
+        Some(Self { is_degraded, ..self })
+            .filter(|it| *it != Self::default() && it.marked.len() <= Self::MARKED_MAX)
     }
 
     /// The `derived` marks of the trace `id` in `section`, with the listed marks in place of those for the lookback.
@@ -53,5 +59,22 @@ impl Store {
             _ => self.spare_header(plan, shard).await?.map(|it| (it.gaps, it.lookback_marks)),
         };
         Ok(listed.filter(|it| it.0 as usize == gaps).and_then(|it| it.1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_part_lists_all_its_marks_or_none() {
+        let listed = |count: usize| {
+            let mut marks = LookbackMarks::default();
+            let doubts = Doubts::default().with(Doubt::LookbackShortened, true);
+            (0..count).for_each(|id| marks.add(Section::Traces, id as u128, doubts));
+            marks.sealed(true).map(|it| it.marked.len())
+        };
+        let most = LookbackMarks::MARKED_MAX;
+        assert_eq!([most, most + 1, 2 * most].map(listed), [Some(most), None, None]);
     }
 }
