@@ -61,9 +61,15 @@ pub enum SenderFact {
     Steady(SenderId, i64),
     /// The sender has gone on to older spans, as after a step of its clock. Its usual age no longer holds.
     Rewound(SenderId),
-    /// The sender's requests have this age, which is over [`Self::LATE_MILLIS_MIN`] more than usual, or than zero if the receiver
-    /// knows no usual age.
-    Late(SenderId, i64),
+    /// The sender's requests are over [`Self::LATE_MILLIS_MIN`] older than usual, or than zero if the receiver knows no usual age.
+    Late {
+        /// The sender.
+        sender: SenderId,
+        /// The age of its requests.
+        age_millis: i64,
+        /// The usual time between its last requests.
+        gap_millis: u32,
+    },
     /// Nothing has got through on a connection for so many milliseconds. An idle connection that answers probes is not silent.
     Silent {
         /// The connection.
@@ -90,6 +96,15 @@ pub enum SenderFact {
     TooManyResources,
     /// More connections deliver than the receiver can follow, so any of them may be steady. This is repeated like a delivery.
     TooManyConnections,
+    /// An SDK's connection is silent. This stands in for [`Self::Silent`], and is repeated whenever the silence has doubled in length.
+    SdkSilent {
+        /// The only resource that the connection has delivered.
+        resource: ResourceId,
+        /// How long ago the silence began.
+        millis: u32,
+        /// Whether the connection is so new that traces under way may have spans from an earlier one.
+        is_new: bool,
+    },
 }
 
 impl SenderFact {

@@ -35,6 +35,14 @@ struct Known {
     noted_at: LogicalTime,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Lateness {
+    /// By how much a sender is later than usual.
+    millis: u64,
+    /// The time between its requests.
+    gap_millis: u64,
+}
+
 /// A silent sender that plans only count.
 #[derive(Clone, Copy, Debug)]
 struct Unlisted {
@@ -52,7 +60,7 @@ pub struct SteadySenders {
     overflowed_at: Option<LogicalTime>,
     pruned_at: LogicalTime,
     /// When a sender was last recorded as late, and by how much. This is only shown.
-    last_lateness: Option<(LogicalTime, u64)>,
+    last_lateness: Option<(LogicalTime, Lateness)>,
 }
 
 impl SteadySenders {
@@ -78,7 +86,7 @@ impl SteadySenders {
                 SenderFact::Rewound(sender) => {
                     self.known.entry(sender).and_modify(|it| it.usual_age_millis = None);
                 }
-                SenderFact::Late(sender, _) if self.lateness(fact, time).is_some() => {
+                SenderFact::Late { sender, .. } if self.lateness(fact, time).is_some() => {
                     self.known.entry(sender).and_modify(|it| it.noted_at = time);
                 }
                 _ => {}
@@ -89,17 +97,23 @@ impl SteadySenders {
     /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
     pub fn add(&mut self, block: &BlockEntry, cuts: &mut Cuts, reach_millis: u64) -> bool {
         let entered = &block.entered;
-        let late_millis = facts_in(block).filter_map(|it| self.lateness(it, entered.end)).max();
+        let mut late = Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, entered.end)));
         self.replay(block);
         // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
         let is_explained = |millis: u64| {
             cuts.outages.awaits_retries_at(entered.end.minus(millis), reach_millis)
                 || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
         };
-        let late_millis = late_millis.filter(|&it| !is_explained(it));
-        self.last_lateness = late_millis.map(|it| (entered.end, it)).or(self.last_lateness);
-        let (faults, mut has_changed) = (&mut cuts.faults, late_millis.is_some());
-        late_millis.into_iter().for_each(|it| faults.record_lateness(entered.clone(), it));
+        late.retain(|it| !is_explained(it.millis));
+        let worst = late.into_iter().reduce(|a, b| Lateness {
+            millis: a.millis.max(b.millis),
+            gap_millis: a.gap_millis.max(b.gap_millis),
+        });
+        let (faults, mut has_changed) = (&mut cuts.faults, worst.is_some());
+        if let Some(lateness) = worst {
+            self.last_lateness = Some((entered.end, lateness));
+            faults.record_lateness(entered.clone(), lateness.millis, lateness.gap_millis);
+        }
         for fact in facts_in(block) {
             match fact {
                 SenderFact::Silent { connection, resource, millis } => {
@@ -107,6 +121,14 @@ impl SteadySenders {
                     let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
                     if ids.iter().any(|it| self.was_steady(it, since)) {
                         self.record_silence(connection, resource, since, faults);
+                        has_changed = true;
+                    }
+                }
+                SenderFact::SdkSilent { resource, millis, .. } => {
+                    let (since, millis) = (entered.start.minus(millis.into()), millis.into());
+                    let was_steady = self.was_steady(&SenderId::Resource(resource), since);
+                    if millis > LOST_PROBE_MILLIS_MAX && was_steady {
+                        faults.record_sdk_silence(since, millis);
                         has_changed = true;
                     }
                 }
@@ -180,18 +202,19 @@ impl SteadySenders {
 
     /// By how much the sender is late for which traces wait at `time`, if there is one.
     pub fn late_millis(&self, time: LogicalTime) -> Option<u64> {
-        let (noted_at, millis) = self.last_lateness?;
-        (time.since(noted_at) <= etg_senders::NOTED_AGAIN_MILLIS).then_some(millis)
+        let (noted_at, Lateness { millis, gap_millis }) = self.last_lateness?;
+        (time.since(noted_at) <= etg_senders::NOTED_AGAIN_MILLIS + gap_millis).then_some(millis)
     }
 
     /// By how much a steady sender is later than usual at `time`, if `fact` says that.
-    fn lateness(&self, fact: SenderFact, time: LogicalTime) -> Option<u64> {
-        let SenderFact::Late(sender, age_millis) = fact else { return None };
+    fn lateness(&self, fact: SenderFact, time: LogicalTime) -> Option<Lateness> {
+        let SenderFact::Late { sender, age_millis, gap_millis } = fact else { return None };
         let known = self.known.get(&sender)?;
         let millis = age_millis.saturating_sub(known.usual_age_millis?);
         // The sender cannot be behind what it has delivered before. Older spans are a replay, or come from another clock.
         let is_plausible = |&it: &u64| it <= time.since(known.steady_at) + STEADY_FOR_MILLIS;
-        (millis > SenderFact::LATE_MILLIS_MIN).then_some(millis.unsigned_abs()).filter(is_plausible)
+        let millis = (millis > SenderFact::LATE_MILLIS_MIN).then_some(millis.unsigned_abs());
+        Some(Lateness { millis: millis.filter(is_plausible)?, gap_millis: gap_millis.into() })
     }
 
     fn was_steady(&self, sender: &SenderId, time: LogicalTime) -> bool {

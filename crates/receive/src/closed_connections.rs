@@ -68,6 +68,12 @@ impl Identity {
         }
     }
 
+    /// Whether all its recent requests have had one and the same resource.
+    pub fn has_one_resource(&self) -> bool {
+        let mut resources = self.resources.iter().flatten();
+        resources.next().is_some_and(|first| resources.all(|it| it == first))
+    }
+
     fn address_hash(&self) -> Option<u32> {
         let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(self.address?);
         Some(hash as u32 % ADDRESS_HASHES)

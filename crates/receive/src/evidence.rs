@@ -11,6 +11,9 @@
 //! | A lost packet has kept its data from being read for as long | That packet has come |
 //! | Its sender has a [queue](crate::sender_queues) for which other traces do not wait | At once. This is repeated while the queue lasts |
 //!
+//! A silence is also noted as a [fact](SenderFact), so that all traces wait if the sender was steady. An SDK has a fact of its own, as it
+//! holds only the spans of one process. A connection is an SDK's if its `User-Agent` says so and it has delivered a single resource.
+//!
 //! A resource that keeps coming is noted once in 10 s. If it then falls quiet, its last delivery is noted afterwards, as that may be
 //! the only sign that its sender has left a failed receiver.
 
@@ -40,6 +43,8 @@ const QUIET_LOOK_INTERVAL: Duration = Duration::from_secs(2);
 const RELAPSE_WITHIN: Duration = Duration::from_secs(2);
 /// A sender's own queue is noted at least this often, which is well within the backoff that follows each answer.
 const QUEUE_NOTED_WITHIN: Duration = Duration::from_secs(15);
+/// For this long after a connection's first request, traces under way may have spans from its sender's earlier connection.
+const NEW_FOR: Duration = Duration::from_secs(30);
 /// While the log cannot be written, so many failures and answers are kept. A further failure counts as a refusal, so that all traces wait.
 const UNWRITTEN_MAX: usize = 16 << 10;
 
@@ -48,6 +53,8 @@ const UNWRITTEN_MAX: usize = 16 << 10;
 pub struct Trail {
     /// That of its client.
     pub address: OnceLock<IpAddr>,
+    /// Whether the `User-Agent` of its last request is that of an SDK.
+    pub is_from_sdk: AtomicBool,
     noted: Mutex<Option<Box<Noted>>>,
 }
 
@@ -60,6 +67,9 @@ struct Noted {
     resource: ResourceId,
     /// Since when it has been silent, if it is.
     silent_since: Option<Instant>,
+    /// How long that silence had lasted when it was last noted as an SDK's.
+    sdk_silent_for: Option<Duration>,
+    opened_at: Instant,
     is_broken: bool,
     /// When the failure began that has had no answer yet.
     failed_at: Option<Instant>,
@@ -197,13 +207,24 @@ impl Evidence {
         {
             self.note_fact(SenderFact::Unfollowed(millis(time)));
         }
+        let is_sdk = trail.is_from_sdk.load(Relaxed) && noted.identity.has_one_resource();
+        if let Some(time) = silent_for.filter(|_| is_sdk)
+            && noted.sdk_silent_for.is_none_or(|noted_for| time >= 2 * noted_for)
+        {
+            noted.sdk_silent_for = Some(time);
+            let is_new = noted.opened_at.elapsed() < time + NEW_FOR;
+            self.note_fact(SenderFact::SdkSilent { resource, millis: millis(time), is_new });
+        }
         match (noted.silent_since, silent_for) {
             (None, Some(time)) => {
                 noted.silent_since = Instant::now().checked_sub(time).or(Some(Instant::now()));
-                self.note_fact(SenderFact::Silent { connection, resource, millis: millis(time) });
+                if !is_sdk {
+                    let millis = millis(time);
+                    self.note_fact(SenderFact::Silent { connection, resource, millis });
+                }
             }
             (Some(since), None) => {
-                noted.silent_since = None;
+                (noted.silent_since, noted.sdk_silent_for) = (None, None);
                 self.note_fact(SenderFact::Reachable(connection, millis(since.elapsed())));
             }
             _ => return,
@@ -305,6 +326,8 @@ impl Noted {
             is_closed,
             resource: ResourceId(0),
             silent_since,
+            sdk_silent_for: None,
+            opened_at: Instant::now(),
             is_broken,
             failed_at,
             noticed_at: None,
@@ -353,7 +376,7 @@ impl State {
         let quiet = quiet.map(|(it, age)| Notice::LastDelivered(it, age.as_millis() as u32));
         let unwritten = self.unwritten.iter().map(|&(found_at, mut notice)| {
             if let Notice::Failed { millis, .. }
-            | Notice::Sender(SenderFact::Silent { millis, .. }) = &mut notice
+            | Notice::Sender(SenderFact::Silent { millis, .. } | SenderFact::SdkSilent { millis, .. }) = &mut notice
             {
                 *millis = millis.saturating_add((now - found_at).as_millis() as u32);
             }
@@ -499,6 +522,27 @@ mod tests {
             evidence.on_probed(&silent, Some(Duration::from_secs(2)));
             let notices = evidence.state.lock().unwrap().due_notices();
             assert_eq!(notices.contains(&Notice::Sender(SenderFact::Unfollowed(2_000))), is_marked);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silence_is_an_sdks_only_with_its_user_agent_and_a_single_resource() {
+        let facts = |is_from_sdk, resources| {
+            let evidence = evidence();
+            evidence.may_note_facts.store(true, Relaxed);
+            let trail = connect(&evidence, 1, 0..resources).0;
+            trail.is_from_sdk.store(is_from_sdk, Relaxed);
+            (2..10).for_each(|it| evidence.on_probed(&trail, Some(Duration::from_secs(it))));
+            let notices = evidence.state.lock().unwrap().due_notices();
+            Vec::from_iter(notices.into_iter().filter_map(|notice| match notice {
+                Notice::Sender(fact) => Some(fact),
+                _ => None,
+            }))
+        };
+        let of_sdk = |millis| SenderFact::SdkSilent { resource: ResourceId(0), millis, is_new: true };
+        assert_eq!(facts(true, 1), [2_000, 4_000, 8_000].map(of_sdk));
+        for others in [facts(false, 1), facts(true, 2)] {
+            assert!(matches!(others[..], [SenderFact::Silent { .. }]), "{others:?}");
         }
     }
 

@@ -5,12 +5,12 @@
 //! Node.js and gRPC's C core send no alert, and just hang up. So do scanners, and health checks that verify nothing. Hanging up therefore
 //! counts only from an address where a sender is *missing*: within the senders' patience, a connection that had delivered has closed, and no
 //! new one has made up for that. Even there it does not count if the address has hung up on a valid certificate too, or if its senders
-//! put up with the expired one.
+//! put up with the expired one. A client that hangs up anywhere else may be a new sender or a scanner, so traces are marked and do not wait.
 //!
 //! One such client must not stop the output for good. Once a [`Lockout`] has outlasted the lease and other senders still deliver, traces
 //! are marked and no longer wait.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::IpAddr;
 use std::sync::Mutex;
@@ -22,6 +22,8 @@ use tokio_rustls::rustls;
 
 /// So many addresses are remembered. Beyond that, all are forgotten until their next connection.
 const ADDRESSES_MAX: usize = 8 << 10;
+/// Marks are noted in the log at most this often.
+const NOTED_EVERY: Duration = Duration::from_secs(1);
 
 /// How a client has left after it was shown the certificate.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,16 +46,22 @@ impl Rejection {
     }
 }
 
-/// Knows the addresses that have delivered.
+/// Knows the addresses that have delivered, and those that check the receiver's health.
 #[derive(Default)]
-pub struct LockedOut(Mutex<HashMap<IpAddr, Peer>>);
+pub struct LockedOut(Mutex<Addresses>);
+
+#[derive(Default)]
+struct Addresses {
+    peers: HashMap<IpAddr, Peer>,
+    /// The addresses that have hung up on a valid certificate.
+    checkers: HashSet<IpAddr>,
+    marked_at: Option<Instant>,
+}
 
 #[derive(Default)]
 struct Peer {
     /// Whether its last connection was made in spite of an expired certificate.
     is_lenient: bool,
-    /// Whether it has hung up on a valid certificate.
-    checks_health: bool,
     /// By how many its connections that have delivered are below their peak, and when the last one closed.
     missing: usize,
     closed_at: Option<Instant>,
@@ -62,7 +70,7 @@ struct Peer {
 impl LockedOut {
     /// A connection from `address` has had its first request accepted, while the certificate `has_expired` or not.
     pub fn on_first_request(&self, address: IpAddr, has_expired: bool) {
-        let mut peers = self.0.lock().unwrap();
+        let peers = &mut self.0.lock().unwrap().peers;
         if peers.len() == ADDRESSES_MAX {
             peers.clear();
         }
@@ -72,7 +80,7 @@ impl LockedOut {
 
     /// Such a connection has closed.
     pub fn on_closed(&self, address: IpAddr) {
-        if let Some(peer) = self.0.lock().unwrap().get_mut(&address) {
+        if let Some(peer) = self.0.lock().unwrap().peers.get_mut(&address) {
             (peer.missing, peer.closed_at) = (peer.missing + 1, Some(Instant::now()));
         }
     }
@@ -88,12 +96,28 @@ impl LockedOut {
         if rejection == Rejection::Alert {
             return has_expired;
         }
-        self.0.lock().unwrap().get_mut(&address).is_some_and(|peer| {
-            peer.checks_health |= !has_expired;
+        let Addresses { peers, checkers, .. } = &mut *self.0.lock().unwrap();
+        if !has_expired {
+            if checkers.len() == ADDRESSES_MAX {
+                checkers.clear();
+            }
+            checkers.insert(address);
+        }
+        peers.get(&address).is_some_and(|peer| {
             let is_missing =
                 peer.missing > 0 && peer.closed_at.is_some_and(|it| it.elapsed() < patience);
-            is_missing && !peer.checks_health && !peer.is_lenient
+            is_missing && !checkers.contains(&address) && !peer.is_lenient
         })
+    }
+
+    /// Whether to note a mark now for a client at `address` that has hung up on an expired certificate, and that traces do not wait for.
+    pub fn must_mark_for(&self, address: IpAddr) -> bool {
+        let Addresses { peers, checkers, marked_at } = &mut *self.0.lock().unwrap();
+        let is_due = marked_at.is_none_or(|it| it.elapsed() >= NOTED_EVERY)
+            && !checkers.contains(&address)
+            && peers.get(&address).is_none_or(|it| !it.is_lenient);
+        *marked_at = is_due.then(Instant::now).or(*marked_at);
+        is_due
     }
 }
 
@@ -123,7 +147,6 @@ pub enum Consequence {
 impl Lockout {
     /// Takes in a rejection by a possible sender. The receiver has `accepted` so many requests since its start.
     pub fn on_rejection(&self, accepted: u64) -> Consequence {
-        const NOTED_EVERY: Duration = Duration::from_secs(1);
         let (mut rejections, now) = (self.0.lock().unwrap(), Instant::now());
         rejections.take_if(|it| now - it.last_at > Duration::from_millis(BACKOFF_SETTLED_MILLIS));
         let first =
@@ -190,6 +213,16 @@ mod tests {
             }
             assert_eq!(lockout.on_rejection(5 * others_per_try), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hanging_up_at_a_new_address_marks_traces_unless_that_address_checks_health() {
+        let all = after_a_sender(true);
+        assert!(!all.must_mark_for(SENDER), "its senders put up with the certificate");
+        assert_eq!([(); 2].map(|()| all.must_mark_for(NEWCOMER)), [true, false]);
+        tokio::time::advance(NOTED_EVERY).await;
+        assert!(!all.on_rejection(NEWCOMER, Rejection::HungUp, false, PATIENCE));
+        assert!(!all.must_mark_for(NEWCOMER));
     }
 
     #[test]

@@ -66,9 +66,6 @@ const UNANSWERED_MIN: u8 = 3;
 /// Retransmissions on a slow link can be far apart. So replies are also lost once they have been in doubt for this long.
 const DOUBT_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// Of the connections that have had no request accepted, so many of the newest are searched for gaps. A link that drops packets does so for those too.
-const UNPROVEN_MAX: usize = 256;
-
 /// What the kernel has counted for one connection.
 #[derive(Clone, Copy, Default)]
 struct Counters {
@@ -310,9 +307,8 @@ fn add_to(
 /// A survey of those `unproven` connections that come from a sender's address. One that retries over HTTP/1 has no other.
 fn survey_of(receiver: &Receiver, mut unproven: Vec<(u64, RawFd, Arc<Connection>)>) -> Survey {
     unproven.retain(|it| it.2.trail.address.get().is_some_and(|it| receiver.uplink.knows(it)));
-    unproven.sort_unstable_by_key(|it| Reverse(it.0));
     let mut survey = Survey::default();
-    for (id, socket, connection) in unproven.into_iter().take(UNPROVEN_MAX) {
+    for (id, socket, connection) in unproven {
         let has_gap =
             counters(socket).is_some_and(|it| add_to(&mut survey, (id, socket), &connection, &it));
         // Only probes show that its client has given it up, as that news waits behind the gap.

@@ -57,6 +57,9 @@ pub enum Cause {
         /// See [`Failure::may_be_total`]. No declaration covers that.
         #[serde(default)]
         may_be_total: bool,
+        /// Steady senders have reached no receiver at all since the failure, and no receiver has noticed a cut.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        is_unheard: bool,
     },
     /// An operator has given up what a full log keeps for the requests that it refuses. The log was last found full at
     /// this time on a wall clock.
@@ -212,6 +215,7 @@ impl Cause {
             Self::Failure(it) => (2, it.process, it.how as u8),
             Self::Refusals(it) => (3, 0, it.has_failed.into()),
             Self::Break(it) => (4, 0, it.is_log_full.into()),
+            Self::Stranded { since, is_unheard: true, .. } => (5, since.0, u8::MAX - 1),
             Self::Stranded { since, may_be_total: true, .. } => (5, since.0, u8::MAX),
             Self::Stranded { since, how, .. } => (5, since.0, *how as u8),
             Self::WriteOff(_) => (6, 0, 0),
@@ -486,9 +490,15 @@ impl Faults {
         lengths.find(|it| (LOSS_MILLIS_MIN..=FORGOTTEN_MILLIS).contains(it))
     }
 
-    /// Records that a steady sender has delivered spans within `entered` that are so many `millis` older than usual.
-    pub fn record_lateness(&mut self, entered: Range<LogicalTime>, millis: u64) {
-        self.earlier.add_lateness(entered, millis);
+    /// Records that a steady sender has delivered spans within `entered` that are so many `millis` older than usual. Its requests are
+    /// `gap_millis` apart.
+    pub fn record_lateness(&mut self, entered: Range<LogicalTime>, millis: u64, gap_millis: u64) {
+        self.earlier.add_lateness(entered, millis, gap_millis);
+    }
+
+    /// Records that a steady SDK has been silent for so many `millis` `since` this time.
+    pub fn record_sdk_silence(&mut self, since: LogicalTime, millis: u64) {
+        self.earlier.add_sdk_silence(since, millis);
     }
 
     /// Records that some sender had been held up for so many `millis` within `entered`, and that no trace waits for it.

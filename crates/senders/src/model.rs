@@ -10,6 +10,7 @@
 //! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
 //! | It fails while others are lost | One try and one rest later for each of them | As if it were alone | As if it were alone |
 //! | It is cut off, and no other is reached | As if it had failed. Its senders are stuck until one is heard | The same | The same |
+//! | No sender reaches any receiver after it fails | As if it had failed | One rest after the first is back, for the traces since then | The same |
 //! | A receiver stops | As if it had failed, unless senders are balanced | Nothing | As if it had failed |
 //! | Refusals | One rest after the last | The same | The same |
 //! | No receiver, or a full log | One rest after its end | The same | The same |
@@ -252,7 +253,7 @@ impl Derived<'_> {
             Cause::Failure(ref failure) => self.add_failure(during, failure),
             Cause::Refusals(refusals) => self.add_refusals(during, refusals),
             Cause::Break(it) => self.add_break(during, it),
-            Cause::Stranded { since, how, has_grpc_senders, may_be_total }
+            Cause::Stranded { since, how, has_grpc_senders, may_be_total, is_unheard }
                 if may_be_total || self.model.may_stay(how) =>
             {
                 let rest_millis =
@@ -260,6 +261,9 @@ impl Derived<'_> {
                 // A sender may have been between two tries when it began.
                 let start = start.minus(SENDER_TIMEOUT_MILLIS + rest_millis).max(since);
                 self.outages.unite(Outage::new(OutageKind::Stranded, start..end.plus(rest_millis)));
+                if is_unheard && !self.model.may_stay(how) {
+                    self.add_unheard(since..end, how, rest_millis);
+                }
             }
             Cause::Stranded { .. } => {}
             Cause::WriteOff(at_millis) => {
@@ -275,6 +279,18 @@ impl Derived<'_> {
             Cause::Silence(ref it) => {
                 it.add_to(&mut self.outages, during, self.model.failover_millis, self.reach_millis);
             }
+        }
+    }
+
+    /// Senders are declared to leave a receiver that has ceased to accept in this way, but have reached no other `during` this time.
+    ///
+    /// The traffic may just have ended, so the traces from before do not wait. Once a sender is back, the others may rest for
+    /// `rest_millis` more. After a failure, traces wait for that. A stop often goes with a pause of the traffic, so it only marks them.
+    fn add_unheard(&mut self, during: Range<LogicalTime>, how: How, rest_millis: u64) {
+        let retried_by = during.end.plus(rest_millis + self.reach_millis);
+        self.outages.mark(during.start..retried_by);
+        if how == How::Failed {
+            self.outages.record(OutageKind::Sender, during.end..retried_by);
         }
     }
 

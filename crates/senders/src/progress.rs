@@ -1,6 +1,7 @@
 //! What follows if a steady sender is late or silent. No cause is diagnosed.
 //!
-//! Any trace may have a span at that sender, whether or not it has one from there yet. So all traces wait.
+//! Any trace may have a span at that sender, whether or not it has one from there yet. So all traces wait. An SDK is the exception. It has
+//! the spans of one process, so a trace that lacks them has an open end or another span of that process, and is held for that.
 //!
 //! | The sender is | Traces wait | Traces are marked | The log is kept |
 //! |---|---|---|---|
@@ -8,6 +9,7 @@
 //! | Silent for one lost probe | Until it is heard | No | No longer than usual |
 //! | Silent, and then heard | Until one backoff after that | Until then, if it was silent for 5 s | Until then |
 //! | Silent for good | For the lease, or a declared failover | For ten minutes | For the senders' patience |
+//! | A silent SDK | No | No | Until eight times the silence so far has passed |
 //!
 //! A dead sender and one that is cut off are both silent, so the lease only chooses between a wait and a mark.
 //!
@@ -34,8 +36,11 @@ pub const FORGOTTEN_MILLIS: u64 = 600_000;
 pub const LOST_PROBE_MILLIS_MAX: u64 = 2_800;
 /// A sender's requests overtake each other by up to this much.
 const OVERTAKING_MILLIS: u64 = 1_000;
-/// A sender that stays late is noted again within this time.
+/// A sender that stays late is noted again within this time, unless its requests are further apart.
 pub const NOTED_AGAIN_MILLIS: u64 = 3_000;
+
+/// An SDK's silence is noted until it is about 80 s long. The log is kept for so many times that, which is about ten minutes.
+const SDK_PIN_FACTOR: u64 = 8;
 
 /// Steady senders that have fallen silent at about the same time. The fault lasts until the last of them was heard so far.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,10 +114,11 @@ impl Silence {
 }
 
 impl Outages {
-    /// A steady sender has delivered spans within `entered` that are so many `millis` older than usual.
-    pub(super) fn add_lateness(&mut self, entered: Range<LogicalTime>, millis: u64) {
+    /// A steady sender has delivered spans within `entered` that are so many `millis` older than usual. Its requests are `gap_millis` apart.
+    pub(super) fn add_lateness(&mut self, entered: Range<LogicalTime>, millis: u64, gap_millis: u64) {
         let since = entered.start.minus(millis.min(LEASE_MILLIS) + OVERTAKING_MILLIS);
-        self.record(OutageKind::Sender, since..entered.end.plus(NOTED_AGAIN_MILLIS));
+        let next_millis = (gap_millis * 3 / 2 + OVERTAKING_MILLIS).clamp(NOTED_AGAIN_MILLIS, LEASE_MILLIS);
+        self.record(OutageKind::Sender, since..entered.end.plus(next_millis));
         if millis > LEASE_MILLIS {
             self.add_unawaited(entered, millis);
         }
@@ -126,8 +132,13 @@ impl Outages {
         self.keep_log(during);
     }
 
+    /// A steady SDK has been silent for so many `millis` `since` this time. It may come back with errors of any time since then.
+    pub(super) fn add_sdk_silence(&mut self, since: LogicalTime, millis: u64) {
+        self.keep_log(since..since.plus(SDK_PIN_FACTOR * millis));
+    }
+
     /// Marks the traces that are under way `during` this time, whatever any wall clock says.
-    fn mark(&mut self, during: Range<LogicalTime>) {
+    pub(super) fn mark(&mut self, during: Range<LogicalTime>) {
         let ended = Moment { time: during.end, at_millis: 0 };
         self.record_loss(Loss::new(during, ended, false));
     }

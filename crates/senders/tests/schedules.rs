@@ -114,7 +114,7 @@ fn a_late_sender_is_awaited_until_it_has_delivered_the_spans_of_a_traces_time() 
     let deadline = |entered, late_millis, queued_millis| {
         let mut faults = Faults::default();
         for now in (2 * START..2 * START + 20_000).step_by(500) {
-            faults.record_lateness(LogicalTime(now)..LogicalTime(now), late_millis);
+            faults.record_lateness(LogicalTime(now)..LogicalTime(now), late_millis, 500);
             faults.record_queue(LogicalTime(now - queued_millis)..LogicalTime(now));
         }
         let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
@@ -134,7 +134,7 @@ fn a_late_sender_is_awaited_until_it_has_delivered_the_spans_of_a_traces_time() 
 fn a_late_sender_is_awaited_between_requests_that_are_far_apart() {
     let mut faults = Faults::default();
     for now in (START..=START + 10_000).step_by(5_000) {
-        faults.record_lateness(LogicalTime(now)..LogicalTime(now), 20_000);
+        faults.record_lateness(LogicalTime(now)..LogicalTime(now), 20_000, 5_000);
     }
     let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
     let deadline = outages.deadline(LogicalTime(START), REACH_MILLIS);

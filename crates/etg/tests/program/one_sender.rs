@@ -179,3 +179,28 @@ fn a_trace_waits_for_a_steady_sender_that_is_cut_off_before_its_first_span() {
     world.await_status("the trace", |it| it["counts"]["traces"] == 1);
     assert_eq!(output(&world), [(0, 2, true)]);
 }
+
+/// An SDK has only its own process's spans, and pods vanish every day.
+#[test]
+fn a_steady_sdk_that_vanishes_delays_and_marks_only_its_own_traces() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "--hold 20s");
+    let [mut sdk, mut other] = [(); 2].map(|()| TcpStream::connect(&receiver.addr).unwrap());
+    let mut export = |body: &[u8]| {
+        let request = post(body);
+        let (line, headers) = request.split_at(b"POST /v1/traces HTTP/1.1\r\n".len());
+        let agent = b"user-agent: OTel-OTLP-Exporter-Python/1.38.0\r\n";
+        sdk.write_all(&[line, agent, headers].concat()).unwrap();
+        let mut reply = [0; 1024];
+        assert!(sdk.read(&mut reply).unwrap() > 0 && reply.starts_with(b"HTTP/1.1 200"));
+    };
+    for batch in 2..=12 {
+        export(&fresh_from("sdk", batch));
+        acknowledged(&mut other, &fresh_from("other", batch));
+        linger(1);
+    }
+    export(&from("sdk", 0, 2));
+    drop_incoming(&sdk);
+    assert!(!overtake(&world, &mut other, "other"), "another sender's trace is marked");
+    assert_eq!(second_trace(&world), (0, 1, true));
+}

@@ -5,6 +5,7 @@
 //! | A connection to a healthy receiver falls silent | It answers | After the hold, with a mark |
 //! | A request on a connection is cut off, or it falls silent as its receiver fails | It answers, a new connection begins with its resource, or that comes to another receiver | After the hold, with a mark |
 //! | A receiver has failed that took its resource | That resource comes anywhere | Once its senders can no longer be stuck |
+//! | An SDK falls silent on a new connection, which exposes its resource at all receivers | The silence is not noted again | After the hold, with a mark |
 //!
 //! It ends one backoff after its sender is heard again. An address alone never counts for that, as senders share addresses. Instances
 //! of a service can share a resource too, so one that comes on an old connection counts only from 5 s on, when the traces are marked anyway.
@@ -21,10 +22,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route};
+use etg_core::{BlockEntry, Exposure, Exposures, Failed, Notice, ResourceId, Route, SenderFact};
 use etg_senders::{
     BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LONG_TIMEOUT_MILLIS, LOSS_MILLIS_MIN,
-    LostReceiver, SECOND_REST_MILLIS, THIRD_TIMEOUT_MILLIS,
+    LostReceiver, SECOND_REST_MILLIS, SENDER_TIMEOUT_MILLIS, THIRD_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, StreamId};
 
@@ -110,6 +111,8 @@ impl Step<'_> {
                     let failed = if is_broken { Failed::Request } else { Failed::Connection };
                     all[place].failed = Some(failed(indexed.block.stream));
                     lengths.insert(place, u64::from(millis));
+                } else if let Notice::Sender(SenderFact::SdkSilent { resource, millis, is_new: true }) = notice {
+                    all.extend(self.expose_moved_sdk(resource, entered, millis.into()));
                 } else if let Notice::Answered(connection) = notice
                     && let Some(place) = open.remove(&Route::of_connection(connection))
                 {
@@ -123,6 +126,27 @@ impl Step<'_> {
                 }
             }
         }
+    }
+
+    /// The SDK with this `resource` has been silent for so many `millis` when that has `entered`. Its earlier spans have come on another
+    /// connection, so only the resource tells their traces. They wait until the silence would have been noted again.
+    fn expose_moved_sdk(
+        &self,
+        resource: ResourceId,
+        entered: &Range<LogicalTime>,
+        millis: u64,
+    ) -> impl Iterator<Item = Exposure> {
+        let (since, is_lossy) = (entered.start.minus(millis), 2 * millis >= LOSS_MILLIS_MIN);
+        let retry_millis = if is_lossy { SENDER_TIMEOUT_MILLIS } else { 2 * END_STEP_MILLIS };
+        let end = entered.end.plus(millis + retry_millis).min(since.plus(self.hold_millis));
+        self.deliveries.slots_of(resource).map(move |slot| Exposure {
+            route: Route::of_resource(resource, slot),
+            during: since..rounded(end),
+            resource,
+            failed: None,
+            is_lossy,
+            had_ceased: false,
+        })
     }
 
     /// An exposure for each resource of the `lost` receiver. Those that have left it come last, in case there are too many.

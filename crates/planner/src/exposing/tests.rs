@@ -445,3 +445,21 @@ fn a_lost_receiver_with_more_resources_than_are_remembered_marks_all_traces() {
         assert_eq!(exposures.iter().any(|it| it.route == Route::ALL && it.is_lossy), is_marked);
     }
 }
+
+#[test]
+fn an_sdk_that_has_just_moved_and_falls_silent_holds_the_traces_of_its_earlier_connection() {
+    let wait_after = |lengths: &[u32], is_new| {
+        let silent = |&millis: &u32| {
+            let fact = SenderFact::SdkSilent { resource: OWN, millis, is_new };
+            (101 + u64::from(millis) / 1_000, 1, Notice::Sender(fact))
+        };
+        let mut notices = vec![(99, 0, Notice::Delivered(OWN))];
+        notices.extend(lengths.iter().map(silent));
+        wait(Route::of_resource(OWN, StreamId(0)), &notices, &[])
+    };
+    let for_good = [1_300, 2_600, 5_200, 10_400, 20_800, 41_600];
+    assert_eq!(wait_after(&for_good, true), (159, true), "it waits for the hold");
+    assert_eq!(wait_after(&for_good[..3], true), (121, true));
+    assert_eq!(wait_after(&for_good[..1], true), (104, false), "one probe is lost");
+    assert_eq!(wait_after(&for_good, false), (0, false), "a twin with its resource waits");
+}

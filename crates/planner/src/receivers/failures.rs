@@ -149,7 +149,7 @@ impl Receivers {
         self.shared.steady_at = self.shared.steady_at.max(Some(time));
     }
 
-    /// Keeps the log while senders that were steady until a failure reach no receiver at all, whatever is declared. The others may be
+    /// Records that senders which were steady until a failure reach no receiver at all, whatever is declared. The others may be
     /// cut off, which a receiver without connections cannot notice.
     pub(super) fn record_unheard(&self, times: CutTimes, faults: &mut Faults) {
         let unheard = faults.failures().filter(|(since, failure)| {
@@ -160,7 +160,8 @@ impl Receivers {
                 && times.requested.since(*since) < times.patience_millis
         });
         let unheard = unheard.map(|(since, &mut Failure { how, has_grpc_senders, .. })| {
-            (since, Cause::Stranded { since, how, has_grpc_senders, may_be_total: true })
+            let (may_be_total, is_unheard) = (true, true);
+            (since, Cause::Stranded { since, how, has_grpc_senders, may_be_total, is_unheard })
         });
         for (since, cause) in Vec::from_iter(unheard) {
             if times.requested.since(since) >= FAILOVER_MILLIS {
@@ -188,6 +189,7 @@ impl Receivers {
                 how: failure.how,
                 has_grpc_senders: failure.has_grpc_senders,
                 may_be_total: failure.may_be_total(),
+                is_unheard: false,
             };
             (failure.how != How::LogFull && !failure.was_never_used && (is_lull || !is_relieved))
                 .then_some((start, cause))

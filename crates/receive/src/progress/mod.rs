@@ -132,7 +132,8 @@ impl Track {
             && self.recent.iter().all(|it| it.previous_at - it.ended_at > late_from)
             && self.late_noted_at <= now - LATE_EVERY_MILLIS;
         self.late_noted_at = if is_late { now } else { self.late_noted_at };
-        is_late.then_some(SenderFact::Late(sender, age))
+        let gap_millis = self.median(|it| it.arrived_at - it.previous_at) as u32;
+        is_late.then_some(SenderFact::Late { sender, age_millis: age, gap_millis })
     }
 
     /// Adds the last request to the run, and returns whether the sender is steady. The age of a long run is the usual one.
@@ -249,8 +250,8 @@ impl Progress {
             return None;
         };
         let fact = track.add(sender, ended_at, now)?;
-        let SenderFact::Late(_, age) = fact else { return Some(fact) };
-        let millis = track.usual_age_at(now).map_or(0, |it| age - it);
+        let SenderFact::Late { age_millis, .. } = fact else { return Some(fact) };
+        let millis = track.usual_age_at(now).map_or(0, |it| age_millis - it);
         if self.late.0 != now / 1_000 {
             self.late = (now / 1_000, 0, 0);
         }
@@ -266,6 +267,13 @@ pub fn is_collector(agent: &str) -> bool {
     let platform = agent.strip_suffix(')').and_then(|it| it.rsplit_once(" (")?.1.split_once('/'));
     let is_name = |it: &str| it.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit());
     platform.is_some_and(|(system, processor)| is_name(system) && is_name(processor))
+}
+
+/// Whether `agent` is the `User-Agent` of an SDK's exporter, as in `OTel-OTLP-Exporter-Python/1.38.0` or `OTel OTLP Exporter Go/1.38.0`.
+/// Some exporters leave the name to their gRPC library. No Collector is written in those languages.
+pub fn is_sdk(agent: &str) -> bool {
+    let prefixes = ["OTel-OTLP-Exporter-", "OTel OTLP Exporter ", "grpc-python", "grpc-node"];
+    prefixes.iter().any(|it| agent.starts_with(it))
 }
 
 fn millis(time: SystemTime) -> u64 {

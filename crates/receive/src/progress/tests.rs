@@ -23,7 +23,7 @@ fn steady(facts: &[(i64, SenderFact)]) -> Vec<i64> {
 }
 
 fn late(facts: &[(i64, SenderFact)]) -> Vec<i64> {
-    seconds_of(facts, |it| matches!(it, SenderFact::Late(..)))
+    seconds_of(facts, |it| matches!(it, SenderFact::Late { .. }))
 }
 
 /// Numbers below `limit` that look random.
@@ -148,4 +148,19 @@ fn a_collector_is_told_from_sdks_by_its_user_agent() {
         !is_collector("OTel-OTLP-Exporter-Python/1.38.0")
             && !is_collector("Mozilla/5.0 (X11; Linux x86_64)")
     );
+}
+
+#[test]
+fn only_the_exporter_of_an_sdk_is_taken_for_one() {
+    let sdks = ["OTel-OTLP-Exporter-Java/1.55.0", "OTel OTLP Exporter Go/1.38.0 grpc-go/1.75.0"];
+    assert_eq!(sdks.map(is_sdk), [true; 2]);
+    let others = ["otelcol/0.165.0 (linux/amd64) grpc-go/1.75.0", "Go-http-client/1.1"];
+    assert_eq!(others.map(is_sdk), [false; 2]);
+}
+
+#[test]
+fn a_late_sender_is_noted_with_the_time_between_its_requests() {
+    let sparse = facts(5_000, |at| 200 + (at - 60_000).max(0) / 2);
+    let last = sparse.last().map(|it| it.1);
+    assert!(matches!(last, Some(SenderFact::Late { gap_millis: 5_000, .. })), "{last:?}");
 }

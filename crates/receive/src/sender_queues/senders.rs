@@ -19,7 +19,8 @@ use tokio::time::Instant;
 
 use super::track::{Track, TrackId};
 
-/// So many resources are remembered at most, which takes about 2 MB. Requests with others count only for their connections and groups.
+/// So many resources are remembered at most, which takes about 2 MB. Beyond that, the half that has been quiet for longest is forgotten.
+/// A sender that works off a queue keeps sending, so its resources stay.
 const RESOURCES_MAX: usize = 4 << 10;
 /// A resource that has not come for this long is forgotten.
 const RESOURCE_KEPT: Duration = Duration::from_secs(60);
@@ -107,9 +108,18 @@ impl Senders {
             if let Some((resource, came_at)) = self.resources.get_mut(&id) {
                 group.unite(&mut resource.group);
                 *came_at = now;
-            } else if self.resources.len() < RESOURCES_MAX {
+            } else {
+                self.make_room();
                 self.resources.insert(id, (Member { track: None, group: group.clone() }, now));
             }
+        }
+    }
+
+    fn make_room(&mut self) {
+        if self.resources.len() >= RESOURCES_MAX {
+            let mut times = Vec::from_iter(self.resources.values().map(|it| it.1));
+            let median = *times.select_nth_unstable(RESOURCES_MAX / 2).1;
+            self.resources.retain(|_, (_, came_at)| *came_at > median);
         }
     }
 
@@ -137,5 +147,27 @@ impl Senders {
 
     pub fn forget_quiet_resources(&mut self, now: Instant) {
         self.resources.retain(|_, (_, came_at)| now - *came_at < RESOURCE_KEPT);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_busy_sender_is_followed_among_more_resources_than_are_remembered() {
+        let (mut senders, start) = (Senders::default(), Instant::now());
+        let (busy, count) = (ResourceId(u32::MAX), 3 * RESOURCES_MAX as u32);
+        for number in 0..count {
+            let now = start + Duration::from_millis(number.into());
+            senders.link(&Pace::default(), &[ResourceId(number)], now);
+            if number >= count / 2 && number.is_multiple_of(100) {
+                senders.link(&Pace::default(), &[busy], now);
+            }
+            assert!(senders.resources.len() <= RESOURCES_MAX);
+        }
+        let group = &mut senders.resources.get_mut(&busy).expect("it is not followed").0.group;
+        group.go_to_root();
+        assert_eq!(group.0.lock().unwrap().requests, 61, "its connections are not one sender's");
     }
 }

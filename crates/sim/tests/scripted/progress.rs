@@ -124,3 +124,14 @@ fn a_senders_queue_delays_the_release_of_other_traces_but_not_their_snapshots() 
     assert!(shown_at < seconds(80.0), "it is shown at {shown_at:?}");
     assert!(record.last_output_at() > seconds(110.0), "it has not waited");
 }
+
+/// Both senders use the first receiver, which is killed while they cannot reach the second. One is back 20 s after the other.
+#[test]
+fn with_a_failover_traces_wait_for_all_senders_once_one_is_back_from_an_unseen_cut() {
+    let script = cluster(2).declares(|it| it.failover_millis = Some(10_000));
+    let script = script.senders(|it| (it.receiver, it.is_connected) = (0, true));
+    let script = with_traces(with_traces(script, 3..22, 1), 60..130, 1);
+    let script = with_errors(script, 3..30, 0).fault(30.0.., Crash(Receiver(0)));
+    let script = script.fault(30.0..90.0, SenderCut(0)).fault(30.0..75.0, SenderCut(1));
+    script.keeps_traces_whole().check();
+}
