@@ -971,8 +971,8 @@ plant a-cut-ends-a-backlog keeps_its_queue_awaited \
 file=planner/src/receivers/queues.rs
 plant in3-queue-dies-with-its-receiver moves_with_its_queue \
     'it.queued_millis > 0' 'false'
-plant d2-failover-and-queue-add-up a_declared_failover_keeps_its_bound \
-    'it.queued_millis >= LONG_QUEUE_MILLIS_MIN' 'false'
+file=senders/src/outages.rs plant d2-failover-and-queue-add-up a_declared_failover_keeps_its_bound \
+    'OutageKind::Sender | OutageKind::Failover | OutageKind::Absence' 'OutageKind::Sender'
 file=planner/src/exposing/rules.rs
 plant 457-no-connection-is-followed whose_own_link_is_cut \
     'self.follow_connections(&mut all, blocks)' '()'

@@ -398,7 +398,7 @@ impl Cuts {
         };
         let covered_before = self.covered_until;
         self.receivers.observe(found.reports, times, &mut self.faults, &self.outages);
-        self.covered_until = self.receivers.cover(&mut self.faults);
+        self.covered_until = self.receivers.cover(&mut self.faults, &self.outages, times);
         self.copy_lag.on_cut(self.time, found.is_new.then_some(&found.ends), reach_millis);
         if let lag_millis @ 1.. = self.copy_lag.millis() {
             let copied_until = LogicalTime(self.covered_until.0.saturating_sub(lag_millis));

@@ -97,11 +97,14 @@ impl SteadySenders {
     /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
     pub fn add(&mut self, block: &BlockEntry, cuts: &mut Cuts, reach_millis: u64) -> bool {
         let entered = &block.entered;
-        let mut late = Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, entered.end)));
+        let mut late =
+            Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, entered.end)));
         self.replay(block);
         // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
         let is_explained = |millis: u64| {
-            cuts.outages.awaits_retries_at(entered.end.minus(millis), reach_millis)
+            let logical_millis =
+                cuts.outages.stops.logical_millis(millis, entered.start, entered.end);
+            cuts.outages.awaits_retries_at(entered.end.minus(logical_millis), reach_millis)
                 || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
         };
         late.retain(|it| !is_explained(it.millis));

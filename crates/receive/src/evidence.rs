@@ -376,7 +376,9 @@ impl State {
         let quiet = quiet.map(|(it, age)| Notice::LastDelivered(it, age.as_millis() as u32));
         let unwritten = self.unwritten.iter().map(|&(found_at, mut notice)| {
             if let Notice::Failed { millis, .. }
-            | Notice::Sender(SenderFact::Silent { millis, .. } | SenderFact::SdkSilent { millis, .. }) = &mut notice
+            | Notice::Sender(
+                SenderFact::Silent { millis, .. } | SenderFact::SdkSilent { millis, .. },
+            ) = &mut notice
             {
                 *millis = millis.saturating_add((now - found_at).as_millis() as u32);
             }
@@ -539,7 +541,8 @@ mod tests {
                 _ => None,
             }))
         };
-        let of_sdk = |millis| SenderFact::SdkSilent { resource: ResourceId(0), millis, is_new: true };
+        let of_sdk =
+            |millis| SenderFact::SdkSilent { resource: ResourceId(0), millis, is_new: true };
         assert_eq!(facts(true, 1), [2_000, 4_000, 8_000].map(of_sdk));
         for others in [facts(false, 1), facts(true, 2)] {
             assert!(matches!(others[..], [SenderFact::Silent { .. }]), "{others:?}");

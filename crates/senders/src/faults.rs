@@ -314,11 +314,6 @@ impl Faults {
         self.earlier.record_loss(loss);
     }
 
-    /// Some sender is still working off a queue `now`, so the failovers among `outages` go on.
-    pub fn prolong_failovers(&mut self, outages: &Outages, now: LogicalTime, reach_millis: u64) {
-        self.earlier.prolong_failovers(outages, now, reach_millis);
-    }
-
     /// Ends the break that is under way `now`, and the wait for what it has refused. Returns when it has ended.
     pub fn expire_break(&mut self, mut now: Moment) -> LogicalTime {
         let open = self.recent.iter_mut().rev().find_map(|it| match &mut it.cause {
@@ -506,7 +501,7 @@ impl Faults {
         self.earlier.add_unawaited(entered, millis);
     }
 
-    /// Records that receivers have confirmed only the start of `during`, because of a sender's queue, while cuts cover the rest.
+    /// Records that a sender has delivered only what was due by the start of `during`, and that cuts cover the rest.
     pub fn record_queue(&mut self, during: Range<LogicalTime>) {
         self.earlier.record(OutageKind::Queue, during);
     }

@@ -84,8 +84,8 @@ pub enum OutageKind {
     WrittenOff,
     /// A sender may be stuck at a failed receiver. No trace waits, but the lookback of an error counts from when it was first sent.
     Stranded,
-    /// Receivers had confirmed only its start, because of a sender's queue. Whatever falls due later, also by another outage, waits
-    /// until its end. Each cut that finds the queue records one.
+    /// A sender had delivered only what was due by its start, and had the rest in a queue. Whatever falls due later, also by a
+    /// stall or a total outage, waits until its end. Each cut that finds the queue records one.
     Queue,
     /// A steady sender was late or silent. The span enters by the outage's end. That allows for the sender's queue, so a
     /// [`Self::Queue`] does not add to it.
@@ -177,15 +177,6 @@ impl Outages {
         let Range { start, end } = failover.during;
         if !self.failures().any(|it| it.start <= start && end <= it.end.plus(STEP_MILLIS)) {
             self.add(failover);
-        }
-    }
-
-    /// Records that those failovers of `known` last until `now` at least, whose traces are still waiting then.
-    pub(super) fn prolong_failovers(&mut self, known: &Self, now: LogicalTime, reach_millis: u64) {
-        for it in known.of(&[OutageKind::Failover]) {
-            if (it.during.end..it.over_at(reach_millis)).contains(&now) {
-                self.add(Outage { during: it.during.start..now, ..*it });
-            }
         }
     }
 
@@ -319,13 +310,19 @@ impl Outages {
     /// refused any.
     pub fn deadline(&self, entered: LogicalTime, reach_millis: u64) -> LogicalTime {
         let due = entered.plus(reach_millis);
-        let begun = self.outages.iter().take_while(|it| it.during.start < due);
-        let of_senders = begun.clone().filter(|it| it.kind == OutageKind::Sender);
-        let begun = begun.filter(|it| {
-            !matches!(it.kind, OutageKind::FullLog | OutageKind::Queue | OutageKind::Sender)
-        });
-        let retried = begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max);
-        of_senders.map(|it| it.during.end).fold(self.confirmed_at(retried), Ord::max)
+        // The wait for a queue follows the first of these times, and overlaps with the second.
+        let (mut before_queue, mut beside_queue) = (due, due);
+        for outage in self.outages.iter().take_while(|it| it.during.start < due) {
+            let time = match outage.kind {
+                OutageKind::FullLog | OutageKind::Queue => continue,
+                OutageKind::Sender | OutageKind::Failover | OutageKind::Absence => {
+                    &mut beside_queue
+                }
+                _ => &mut before_queue,
+            };
+            *time = outage.delivered_by(due, reach_millis).max(*time);
+        }
+        self.confirmed_at(before_queue).max(beside_queue)
     }
 
     /// When no sender's queue keeps `time` from being confirmed any longer.
@@ -352,11 +349,10 @@ impl Outages {
         delays.max().unwrap_or(0)
     }
 
-    /// The latest time that may count as confirmed while a sender's queue still has spans that were `due` then. Their traces
-    /// wait for a failover anyway, and need not wait twice for the queue that it has caused.
-    pub fn confirmable_with_queue(&self, due: LogicalTime, reach_millis: u64) -> LogicalTime {
-        let begun = self.of(&[OutageKind::Failover]).filter(|it| it.during.start < due);
-        begun.map(|it| it.delivered_by(due, reach_millis).minus(1)).fold(due, Ord::max)
+    /// When the first of the failovers and absences began for which traces still wait at `time`.
+    pub fn failing_over_since(&self, time: LogicalTime, reach_millis: u64) -> Option<LogicalTime> {
+        let mut leaving = self.of(&[OutageKind::Failover, OutageKind::Absence]);
+        Some(leaving.find(|it| time <= it.over_at(reach_millis))?.during.start)
     }
 
     /// The time by which senders have delivered a span that was `due` by then, if a full log has refused it since.

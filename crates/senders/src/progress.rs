@@ -115,9 +115,15 @@ impl Silence {
 
 impl Outages {
     /// A steady sender has delivered spans within `entered` that are so many `millis` older than usual. Its requests are `gap_millis` apart.
-    pub(super) fn add_lateness(&mut self, entered: Range<LogicalTime>, millis: u64, gap_millis: u64) {
+    pub(super) fn add_lateness(
+        &mut self,
+        entered: Range<LogicalTime>,
+        millis: u64,
+        gap_millis: u64,
+    ) {
         let since = entered.start.minus(millis.min(LEASE_MILLIS) + OVERTAKING_MILLIS);
-        let next_millis = (gap_millis * 3 / 2 + OVERTAKING_MILLIS).clamp(NOTED_AGAIN_MILLIS, LEASE_MILLIS);
+        let next_millis =
+            (gap_millis * 3 / 2 + OVERTAKING_MILLIS).clamp(NOTED_AGAIN_MILLIS, LEASE_MILLIS);
         self.record(OutageKind::Sender, since..entered.end.plus(next_millis));
         if millis > LEASE_MILLIS {
             self.add_unawaited(entered, millis);

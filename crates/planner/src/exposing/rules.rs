@@ -111,7 +111,12 @@ impl Step<'_> {
                     let failed = if is_broken { Failed::Request } else { Failed::Connection };
                     all[place].failed = Some(failed(indexed.block.stream));
                     lengths.insert(place, u64::from(millis));
-                } else if let Notice::Sender(SenderFact::SdkSilent { resource, millis, is_new: true }) = notice {
+                } else if let Notice::Sender(SenderFact::SdkSilent {
+                    resource,
+                    millis,
+                    is_new: true,
+                }) = notice
+                {
                     all.extend(self.expose_moved_sdk(resource, entered, millis.into()));
                 } else if let Notice::Answered(connection) = notice
                     && let Some(place) = open.remove(&Route::of_connection(connection))

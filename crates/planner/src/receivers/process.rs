@@ -2,8 +2,8 @@
 
 use etg_core::{Delay, KnownReceiver, ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{
-    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, LOSS_MILLIS_MIN, Loss, Outages,
-    Refusals, SENDER_TIMEOUT_MILLIS,
+    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, LOSS_MILLIS_MIN, Loss, Refusals,
+    SENDER_TIMEOUT_MILLIS,
 };
 use etg_stream::{LogicalTime, Moment, StreamId};
 
@@ -86,6 +86,8 @@ pub struct Process {
     pub confirmed_without_queue: LogicalTime,
     /// The [`ReceiverReport::queued_millis`] of the last report in which it was ready.
     pub queued_millis: u64,
+    /// When the oldest spans were due that its senders still have in queues. This may be before the time that is confirmed already.
+    pub queue_head: Option<LogicalTime>,
     /// What its count of faults was before the present one.
     fault_millis_before: u64,
     /// It was accepting until it fell silent, and has made no report since.
@@ -209,7 +211,6 @@ impl Process {
         cut: u64,
         times: CutTimes,
         faults: &mut Faults,
-        outages: &Outages,
     ) -> Option<Moment> {
         if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
             return None;
@@ -280,7 +281,7 @@ impl Process {
         if had_break || !was_accepting {
             self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
         }
-        self.judge_health(&report, last.health, times, outages);
+        self.judge_health(&report, last.health, times);
         (was_accepting && !last.is_draining && (had_break || is_leaving(&report))).then_some(left)
     }
 
@@ -379,13 +380,7 @@ impl Process {
     }
 
     /// Takes it for what `report` says, if it had this `health` before.
-    fn judge_health(
-        &mut self,
-        report: &ReceiverReport,
-        health: ReceiverHealth,
-        times: CutTimes,
-        outages: &Outages,
-    ) {
+    fn judge_health(&mut self, report: &ReceiverReport, health: ReceiverHealth, times: CutTimes) {
         if report.state == ReceiverState::Ready {
             self.queued_millis = report.queued_millis;
         }
@@ -404,15 +399,11 @@ impl Process {
             (ReceiverState::Ready, Some(made_after)) => {
                 self.saved.health = ReceiverHealth::Accepting;
                 let due = made_after.minus(report.behind_millis);
-                let confirmable = outages.confirmable_with_queue(due, times.reach_millis);
-                let confirmable = confirmable.min(due.plus(report.queued_millis));
+                self.queue_head = (report.queued_millis > 0).then_some(due);
                 self.confirmed_without_queue =
                     made_after.minus(report.behind_millis.saturating_sub(report.queued_millis));
                 // A sender may bring a queue from another receiver, which has held time back for it so far.
-                self.confirmed = match report.queued_millis {
-                    0 => self.confirmed.max(confirmable),
-                    _ => confirmable,
-                };
+                self.confirmed = self.queue_head.unwrap_or(self.confirmed.max(due));
             }
             (ReceiverState::Ready, None) if health == ReceiverHealth::Accepting => {
                 self.saved.health = ReceiverHealth::Accepting;

@@ -22,6 +22,7 @@ struct Rig {
     time: LogicalTime,
     previous: Option<LogicalTime>,
     confirmed: LogicalTime,
+    covered: LogicalTime,
 }
 
 impl Rig {
@@ -41,6 +42,7 @@ impl Rig {
             time,
             previous,
             confirmed,
+            covered: confirmed,
         };
         (0..count).for_each(|id| rig.start(id));
         rig.run(10_000);
@@ -137,26 +139,27 @@ impl Rig {
             let reports = Vec::from_iter(self.processes.iter().map(|it| it.0));
             self.confirmed =
                 self.receivers.observe(&reports, times, &mut self.faults, &self.outages);
+            self.covered = self.receivers.cover(&mut self.faults, &self.outages, times);
             self.senders.settle(&mut self.faults, LogicalTime(0), REACH_MILLIS);
             self.outages = self.senders.outages(&self.faults, REACH_MILLIS);
         }
     }
 
     fn change_planner(&mut self) {
-        self.receivers = Receivers::resume(&self.receivers.saved(), self.confirmed, self.time);
+        self.receivers = Receivers::resume(&self.receivers.saved(), self.covered, self.time);
         self.previous = None;
     }
 
     /// Runs until a trace that has just entered is released. Returns its wait, and whether it is marked.
     fn release(&mut self, mut meanwhile: impl FnMut(&mut Self, u64)) -> (u64, bool) {
         let (entered, start) = (self.time, self.wall_millis);
-        while self.outages.deadline(entered, REACH_MILLIS) > self.confirmed {
+        while self.outages.deadline(entered, REACH_MILLIS) > self.covered {
             assert!(self.wall_millis < start + 1_000_000, "the trace is never released");
             meanwhile(self, self.wall_millis - start);
             self.run(CUT_MILLIS);
         }
         let trace = UnderWay {
-            during: entered..self.confirmed,
+            during: entered..self.covered,
             error_after: entered,
             began_at_millis: None,
             do_clocks_agree: true,
@@ -997,6 +1000,34 @@ fn no_trace_waits_twice_for_a_failover_and_for_the_queue_that_it_has_caused() {
     };
     assert!(wait_with_queue(15_000) <= wait_with_queue(0) + CUT_MILLIS);
     assert!(wait_with_queue(40_000) >= REACH_MILLIS + 40_000);
+}
+
+/// A Collector brings a queue of 15 s to the other receiver, which shrinks to 3 s and then stays.
+#[test]
+fn after_a_failover_traces_wait_only_for_what_is_left_of_its_queue() {
+    let mut rig = Rig::new(2);
+    rig.senders.failover_millis = Some(10_000);
+    rig.kill(0);
+    rig.run(15_000);
+    for millis in (3_000..15_000).rev().step_by(200) {
+        (rig.report(1).behind_millis, rig.report(1).queued_millis) = (millis, millis);
+        rig.run(CUT_MILLIS);
+    }
+    let (wait_millis, _) = rig.release(|_, _| {});
+    assert!((9_000..10_500).contains(&wait_millis), "{wait_millis}");
+}
+
+/// Time is confirmed for 20 s after the failure before the queue shows. It has spans from the failure's start, and hardly moves.
+#[test]
+fn a_trace_waits_for_a_failovers_queue_that_shows_after_its_time_was_confirmed() {
+    let mut rig = Rig::new(2);
+    rig.senders.failover_millis = Some(10_000);
+    rig.kill(0);
+    let (wait_millis, _) = rig.release(|rig, passed_millis| {
+        let millis = if (20_000..50_000).contains(&passed_millis) { passed_millis } else { 0 };
+        (rig.report(1).behind_millis, rig.report(1).queued_millis) = (millis, millis);
+    });
+    assert!((49_000..52_000).contains(&wait_millis), "{wait_millis}");
 }
 
 #[test]
