@@ -12,8 +12,6 @@ Beyond these, a trace can be partial without a mark. Its missing spans become la
 
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
-| `receive/sender_queues` `RESOURCES_MAX` | 4,096 | Further senders are followed only by connection and group, and by `receive/progress`, which has room for 8,192 resources | None |
-| `receive/lost_replies` `UNPROVEN_MAX` | 256 | Older connections without an accepted request are not searched for lost packets | None |
 | `kafka` `RETRIES_MAX`, `CATCH_UP_MAX`; `leader/copies` `STANDSTILL_MAX`; `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 300 s, 4 s, 30 s, 60 s, 600 s | The wait for a hung producer, a follower, a file's copy or a queue ends, or the marking after a shortened lookback | `a_copy_that_stands_still_or_has_caught_up_ceases_to_delay_traces` |
 
 Beyond these, one trace teaches less than it could. A later trace makes up for that, but until then a span may not be awaited.
@@ -30,6 +28,7 @@ Beyond these, one trace teaches less than it could. A later trace makes up for t
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
 | `table` `HELD_ENTRIES_MAX`, `HELD_BYTES_MAX`, `COPIES_MAX` | 500,000, 512 MiB, 8 times | Released as `too_large_to_hold` ([AS14](bugs/as14-copies-count-towards-the-cap.md)) | `copies_do_not_count_towards_the_cap` |
+| `receive/sender_queues` `RESOURCES_MAX` | 4,096 | The quieter half is forgotten. A sender that works off a queue is busy, and keeps its place | `a_busy_sender_is_followed_among_more_resources_than_are_remembered` |
 | `table` `TRACE_BYTES_MAX` | 4 MiB | Sorted in files, without snapshots | `a_large_trace_is_held_up_to_the_cap_and_its_copies_do_not_make_it_large` |
 | `table` `HASHES_MAX` | 32,768 | A Bloom filter, whose hits are checked ([AS9](bugs/as9-growing-giant-seems-quiet.md)) | `a_giant_job_is_not_quiet_while_it_has_a_new_span_that_seems_a_copy` |
 | The same, in `assembler/seen` | 32,768 | Spills ([AS13](bugs/as13-copies-with-one-start-time.md)) | `copies_count_once_however_many_spans_have_one_start_time` |

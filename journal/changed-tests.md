@@ -1158,3 +1158,9 @@ An independent check, which wrote none of them, read each of these against its e
 | R28 excuses `reader_behind` while a page starts | Accepted. It excuses only the index, only for that time, and the documents demand that verdict |
 
 `a_stopped_log_…` has a third case for [NI1](bugs/ni1-queue-outlives-the-patience.md), and the case NI1 is no longer expected to fail.
+## Late senders, and the queue of a failover
+
+- `a_late_sender_is_awaited_between_requests_that_are_far_apart` and `a_late_sender_is_awaited_until_it_has_delivered_the_spans_of_a_traces_time` now pass `record_lateness` the time between their requests, which it takes from the receiver's fact. Their demands are unchanged.
+- The rig of `planner/src/receivers/tests.rs` now calls `Receivers::cover` after each cut, and releases a trace by the covered time, as the planner does. It went by the confirmed time, which left out the outages of queues. No demand has changed.
+- The planted bug `d2-failover-and-queue-add-up` has moved to `Outages::deadline`, with the rule that it breaks.
+- `senders_queue.py`, `lost_receiver.py` and `bad_link.py` have the option `or_marked`. Only new cases use it.

@@ -7,6 +7,7 @@
 //!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one, also if the sender pauses.
 //! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
 //!   before. So long batches are never late, and neither are old spans among fresh ones.
+//! - If it mixes old requests with fresh ones, as when its hosts' clocks differ, only the fresh ones count. A queue delays those too.
 //! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
 //!
 //! For example, a Collector's requests are usually 0.2 s old. From 100 s on its link carries only half of them. At 112 s they are 6 s
@@ -31,12 +32,15 @@ const STANDSTILL_SPREAD_MILLIS: i64 = 2_500;
 /// A sender has rewound once its spans have been older than its newest by the first time, for as long as the second.
 const REWOUND_BY_MILLIS_MIN: i64 = 1_000;
 const REWOUND_FOR_MILLIS_MIN: i64 = 2_500;
+/// Old requests are passed over for this long after a fresh one, if the two kinds have alternated within the second time.
+const PASSED_OVER_MILLIS_MAX: i64 = 5_000;
+const MIXED_FOR_MILLIS: i64 = 60_000;
 /// The usual age may rise by a millisecond in so many, which is more than clocks drift.
 const DRIFT_DIVISOR: i64 = 500;
 const LATE_EVERY_MILLIS: i64 = 500;
 /// Beyond so many in a second, only a sender is noted as late that is later than all those.
 const LATE_PER_SECOND_MAX: u32 = 64;
-/// So many senders are followed, in about 3 MB. Connections may take all places, and resources half of them.
+/// So many senders are followed, in about 4 MB. Connections may take all places, and resources half of them.
 const SENDERS_MAX: usize = 16 << 10;
 const FORGOTTEN_AFTER_MILLIS: i64 = 60_000;
 
@@ -47,6 +51,8 @@ struct Sample {
     arrived_at: i64,
     /// When the request before it arrived.
     previous_at: i64,
+    /// The time since the last request that was not passed over.
+    gap_millis: i64,
 }
 
 /// Requests that have followed each other at about the same age. At the usual age, a long pause ends the run.
@@ -66,6 +72,10 @@ struct Track {
     /// The oldest is first.
     recent: [Sample; 3],
     newest_end: i64,
+    /// When the last request arrived, when the last fresh one did, and when a fresh one last followed an old one.
+    arrived_at: i64,
+    fresh_at: i64,
+    mixed_at: i64,
     /// With the time from which it may have drifted.
     usual_age: Option<(i64, i64)>,
     run: Option<Run>,
@@ -77,8 +87,11 @@ struct Track {
 impl Track {
     fn new(ended_at: i64, now: i64) -> Self {
         Self {
-            recent: [Sample { ended_at, arrived_at: now, previous_at: 0 }; 3],
+            recent: [Sample { ended_at, arrived_at: now, previous_at: 0, gap_millis: 0 }; 3],
             newest_end: ended_at,
+            arrived_at: now,
+            fresh_at: now,
+            mixed_at: 0,
             usual_age: None,
             run: None,
             rewound_since: None,
@@ -98,9 +111,14 @@ impl Track {
 
     /// Takes in a request of `sender` whose newest span `ended_at` this time, and returns what is worth noting.
     fn add(&mut self, sender: SenderId, ended_at: i64, now: i64) -> Option<SenderFact> {
+        let previous_at = std::mem::replace(&mut self.arrived_at, now);
+        if self.passes_over(ended_at, previous_at, now) {
+            return None;
+        }
         let [_, earlier, last] = self.recent;
+        let gap_millis = now - last.arrived_at;
         self.recent =
-            [earlier, last, Sample { ended_at, arrived_at: now, previous_at: last.arrived_at }];
+            [earlier, last, Sample { ended_at, arrived_at: now, previous_at, gap_millis }];
         let (end, age) =
             (self.median(|it| it.ended_at), self.median(|it| it.arrived_at - it.ended_at));
         let progress = end - self.newest_end;
@@ -132,8 +150,20 @@ impl Track {
             && self.recent.iter().all(|it| it.previous_at - it.ended_at > late_from)
             && self.late_noted_at <= now - LATE_EVERY_MILLIS;
         self.late_noted_at = if is_late { now } else { self.late_noted_at };
-        let gap_millis = self.median(|it| it.arrived_at - it.previous_at) as u32;
+        let gap_millis = self.median(|it| it.gap_millis) as u32;
         is_late.then_some(SenderFact::Late { sender, age_millis: age, gap_millis })
+    }
+
+    /// Whether a request whose newest span `ended_at` this time is an old one among fresh ones.
+    fn passes_over(&mut self, ended_at: i64, previous_at: i64, now: i64) -> bool {
+        if ended_at < self.newest_end - LATE_MILLIS_MIN {
+            return now - self.fresh_at <= PASSED_OVER_MILLIS_MAX
+                && now - self.mixed_at <= MIXED_FOR_MILLIS;
+        }
+        if std::mem::replace(&mut self.fresh_at, now) < previous_at {
+            self.mixed_at = now;
+        }
+        false
     }
 
     /// Adds the last request to the run, and returns whether the sender is steady. The age of a long run is the usual one.
@@ -219,7 +249,7 @@ impl Progress {
         let Some((started, started_at)) = self.started else { return Vec::new() };
         let now = started_at + started.elapsed().as_millis() as i64;
         if now - self.pruned_at >= FORGOTTEN_AFTER_MILLIS / 4 {
-            self.tracks.retain(|_, it| now - it.recent[2].arrived_at < FORGOTTEN_AFTER_MILLIS);
+            self.tracks.retain(|_, it| now - it.arrived_at < FORGOTTEN_AFTER_MILLIS);
             self.pruned_at = now;
         }
         let mut facts = Vec::from_iter(

@@ -164,3 +164,23 @@ fn a_late_sender_is_noted_with_the_time_between_its_requests() {
     let last = sparse.last().map(|it| it.1);
     assert!(matches!(last, Some(SenderFact::Late { gap_millis: 5_000, .. })), "{last:?}");
 }
+
+/// Five hosts share the sender, and each one's clock is 15 s behind that of the last.
+fn scattered_clock(at: i64) -> i64 {
+    15_000 * scattered(at, 5)
+}
+
+#[test]
+fn a_queue_behind_scattered_clocks_is_seen_at_a_few_requests_a_second() {
+    let with_queue = facts(200, |at| scattered_clock(at) + (at - 60_000).max(0) / 5);
+    assert!(steady(&with_queue).first().is_some_and(|&it| it < 60), "{with_queue:?}");
+    assert!(late(&with_queue).iter().any(|it| (87..=93).contains(it)), "{with_queue:?}");
+}
+
+#[test]
+fn scattered_clocks_make_no_steady_sender_late_even_when_the_fastest_leaves() {
+    let facts = facts(200, |at| scattered_clock(at).max(if at < 60_000 { 0 } else { 15_000 }));
+    let is_rewound = |it: &SenderFact| matches!(it, SenderFact::Rewound(_));
+    let known_during = steady(&facts)[0]..=seconds_of(&facts, is_rewound)[0];
+    assert!(!late(&facts).iter().any(|it| known_during.contains(it)), "{facts:?}");
+}

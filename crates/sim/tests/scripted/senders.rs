@@ -411,6 +411,13 @@ fn a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs() {
 }
 
 #[test]
+fn a_trace_is_marked_if_its_senders_avoid_the_only_receiver_that_runs() {
+    let script = avoiding_the_only_receiver_that_runs();
+    let record = script.limits(|it| it.wholeness = Wholeness::WholeOrMarked).check();
+    assert_eq!(record.counts.possibly_incomplete, 1);
+}
+
+#[test]
 fn a_trace_stays_whole_while_senders_that_have_delivered_before_avoid_that_receiver() {
     with_steady_senders(avoiding_the_only_receiver_that_runs(), |_| 30.0).check();
 }

@@ -1,6 +1,6 @@
 """A receiver's link is slow (kbit=) or loses packets (loss=, or large ones with mtu=1) for a while.
 
-Real Collectors queue, and deliver all. Traces may be late, but must be whole (B7, B10, F1).
+Real Collectors queue, and deliver all. Traces may be late, but must be whole (B7, B10, F1). With `or_marked=1` a mark will do.
 """
 
 import time
@@ -35,4 +35,5 @@ limit(receiver, 0), lose(receiver, 0)
 say("the link is sound")
 time.sleep(10)
 wrong = rig.check(200, settle=option("settle", 20))
-verdict(bool(wrong), f"{wrong} of {len(rig.failing)} failing traces; Collectors dropped {rig.dropped} requests")
+excused = {"partial, marked"} if option("or_marked", 0) else set()
+verdict(bool(set(wrong) - excused), f"{wrong} of {len(rig.failing)} failing traces; Collectors dropped {rig.dropped} requests")

@@ -1,7 +1,7 @@
 """One of two receivers is killed just after it has acknowledged the failing root of a trace. Nothing is declared.
 
 how=moves: its sender moves to the other receiver, but the request with the child rests until 33 s after the kill, as after three failures.
-The trace must be whole. In the control that request comes after 7 s.
+The trace must be whole, or with `or_marked=1` be marked. In the control that request comes after 7 s.
 how=dies: the sender is lost too, and has no more spans. The trace must be out within 90 s. In the control the sender goes on at the other.
 """
 
@@ -38,4 +38,5 @@ Exporter([healthy.ip]).deliver(child)
 until(lambda: trace.hex() in seen, 120) or give_up("the trace did not come out")
 output, marks = names(cluster)
 spans = sorted(output[trace.hex()])
-verdict(spans != ["child", "root"], f"the trace has the spans {spans}; marked: {trace.hex() in marks}")
+is_excused = option("or_marked", 0) and trace.hex() in marks
+verdict(spans != ["child", "root"] and not is_excused, f"the trace has the spans {spans}; marked: {trace.hex() in marks}")

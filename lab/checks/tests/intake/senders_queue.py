@@ -12,7 +12,7 @@ start after it
 how=restart  the bucket is slow for a while, so that the queue grows. It uses gRPC. One of two receivers is then killed and started at
 once. Control: no kill
 how=future   the same overload, in which one healthy span ends an hour ahead. Control: that span's time is right With `errors=1` the
-child fails instead of the root, which `lookback=SECONDS` can then cost.
+child fails instead of the root, which `lookback=SECONDS` can then cost. With `or_marked=1` a trace may be partial if it is marked.
 """
 
 import itertools
@@ -115,4 +115,4 @@ unmarked and say(
     cluster.etg("show", unmarked[-1])[1].decode()[:700],
 )
 dropped and give_up("the Collector gave up")
-verdict(bool(partial), f"{len(partial)} of {len(sent)} traces are partial, {len(unmarked)} of them without a mark")
+verdict(bool(unmarked if option("or_marked", 0) else partial), f"{len(partial)} of {len(sent)} traces are partial, {len(unmarked)} of them without a mark")
