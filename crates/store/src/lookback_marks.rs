@@ -6,10 +6,8 @@
 //! in its last page of records, and a repair can take them from there. The digest still has to confirm the result.
 
 use etg_core::{Doubt, Doubts};
-use etg_span::{Shard, TraceId};
+use etg_span::TraceId;
 use serde::{Deserialize, Serialize};
-
-use crate::{Section, Store, StoreError, StoredPlan};
 
 /// Which traces and late records of one part are marked for the lookback.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,10 +22,10 @@ impl LookbackMarks {
     /// A part with more lists none, so that its header grows by at most 220 kB. A repair must then derive them.
     const MARKED_MAX: usize = 4_096;
 
-    pub(crate) fn add(&mut self, section: Section, id: u128, doubts: Doubts) {
+    pub(crate) fn add(&mut self, section: u8, id: u128, doubts: Doubts) {
         let marks = doubts.filter(Doubt::blames_lookback);
         if !marks.is_empty() && self.marked.len() <= Self::MARKED_MAX {
-            self.marked.push(((section as u8, id), marks));
+            self.marked.push(((section, id), marks));
         }
     }
 
@@ -39,26 +37,10 @@ impl LookbackMarks {
     }
 
     /// The `derived` marks of the trace `id` in `section`, with the listed marks in place of those for the lookback.
-    pub(crate) fn correct(&self, section: Section, id: TraceId, derived: Doubts) -> Doubts {
-        let place = self.marked.binary_search_by_key(&(section as u8, id.value()), |it| it.0);
+    pub(crate) fn correct(&self, section: u8, id: TraceId, derived: Doubts) -> Doubts {
+        let place = self.marked.binary_search_by_key(&(section, id.value()), |it| it.0);
         let listed = place.map(|it| self.marked[it].1).unwrap_or_default();
         derived.filter(|it| !it.blames_lookback()).and(listed)
-    }
-}
-
-impl Store {
-    /// The marks that a part has listed, if it has listed any, was made under so many `gaps`, and its header or a copy is left.
-    pub async fn lookback_marks(
-        &self,
-        plan: &StoredPlan,
-        shard: Shard,
-        gaps: usize,
-    ) -> Result<Option<LookbackMarks>, StoreError> {
-        let listed = match self.part_header(plan.window, shard).await? {
-            Some((Some(header), _)) => Some((header.gaps, header.lookback_marks)),
-            _ => self.spare_header(plan, shard).await?.map(|it| (it.gaps, it.lookback_marks)),
-        };
-        Ok(listed.filter(|it| it.0 as usize == gaps).and_then(|it| it.1))
     }
 }
 
@@ -71,7 +53,7 @@ mod tests {
         let listed = |count: usize| {
             let mut marks = LookbackMarks::default();
             let doubts = Doubts::default().with(Doubt::LookbackShortened, true);
-            (0..count).for_each(|id| marks.add(Section::Traces, id as u128, doubts));
+            (0..count).for_each(|id| marks.add(0, id as u128, doubts));
             marks.sealed(true).map(|it| it.marked.len())
         };
         let most = LookbackMarks::MARKED_MAX;

@@ -15,7 +15,7 @@ use object_store::path::Path;
 use crate::envelope::Envelope;
 use crate::names::{WINDOWS_PER_FOLDER, part_name, window_of};
 use crate::part::{FOR_TABLE, HELD, PageHeader, SAMPLED_RECORDS, SpareDigest, table_page};
-use crate::{Store, StoreError, StoredPlan};
+use crate::{LookbackMarks, Store, StoreError, StoredPlan};
 
 /// The records of one part, a page at a time.
 #[derive(Debug)]
@@ -123,7 +123,21 @@ impl Store {
         Ok(self.spare_header(plan, shard).await?.map(|it| (it.digest, it.gaps)))
     }
 
-    pub(crate) async fn spare_header(
+    /// The marks that a part has listed, if it has listed any, was made under so many `gaps`, and its header or a copy is left.
+    pub async fn lookback_marks(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+        gaps: usize,
+    ) -> Result<Option<LookbackMarks>, StoreError> {
+        let listed = match self.part_header(plan.window, shard).await? {
+            Some((Some(header), _)) => Some((header.gaps, header.lookback_marks)),
+            _ => self.spare_header(plan, shard).await?.map(|it| (it.gaps, it.lookback_marks)),
+        };
+        Ok(listed.filter(|it| it.0 as usize == gaps).and_then(|it| it.1))
+    }
+
+    async fn spare_header(
         &self,
         plan: &StoredPlan,
         shard: Shard,
