@@ -1139,6 +1139,8 @@ Two tests of the hold demanded the wrong answer of [UA1](bugs/ua1-503-passes-for
 | `a_call_that_got_its_reply_awaits_a_peer_that_usually_sends_spans` | That a usual peer's 503 awaits nothing | That it awaits the span, and that another peer's 503 awaits nothing |
 | `a_proxy_that_has_answered_a_request_itself_awaits_no_upstream` | The same of Envoy's 503 without a flag, which is the upstream's | That this awaits the span, and that Envoy's own 503 awaits nothing |
 
+An independent check has read and accepted both.
+
 NA7, NA8 and SD7 now have a second case that demands the mark. The expected failures of the first two are narrowed, so that they do not excuse it.
 
 ## The remaining eased tests

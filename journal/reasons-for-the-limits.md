@@ -46,7 +46,7 @@ In each row, the two cases give `etg` the same spans at the same times until the
 
 A worker's plain server span beneath a GET leaves no trace partial by itself, as it is awaited like any callee. Its first ten whole traces wait in vain: they have the spans of a producer that has asked a schema registry, and whose consumer is slow.
 
-Three limits had no such argument. [A pod's 503](bugs/ua1-503-passes-for-a-load-balancer.md) is now awaited. [Groups that only link](bugs/lk1-linking-groups-count-as-one.md) and [proxies that name no upstream](bugs/px1-proxy-without-an-upstream.md) are known issues.
+Three limits had no such argument. [A pod's 503](bugs/ua1-503-passes-for-a-load-balancer.md) is now awaited, and so is [the upstream of a proxy that names none](bugs/px1-proxy-without-an-upstream.md). [Groups that only link](bugs/lk1-linking-groups-count-as-one.md) are a known issue.
 
 ## Limits by choice
 

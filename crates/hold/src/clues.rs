@@ -129,7 +129,7 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
 
     fn judge_parents(&mut self) {
         for parent @ Parent { span, .. } in &std::mem::take(&mut self.parents) {
-            let exit = span.exit_or_handover();
+            let exit = span.learned_exit(self.verdicts);
             let count = match exit.kind {
                 _ if parent.has_delegated => continue,
                 ExitKind::Message => {

@@ -76,7 +76,11 @@ pub fn examine(
     let mut ends = Ends::new(verdicts);
     for (span, children) in spans.iter().zip(Children::of_each(&spans)) {
         ends.add_parent(span, &spans, &unserved);
-        let (id, exit) = (span.id, span.exit_or_handover());
+        // Without these lacks, an application would pass for a proxy after ten calls that have no client span.
+        if let Some((upstream, _)) = span.unnamed_upstream(verdicts).filter(|_| !span.is_error) {
+            ends.add_answers(upstream, 0);
+        }
+        let (id, exit) = (span.id, span.learned_exit(verdicts));
         let (is_closed, has_answer) = match exit.kind {
             _ if exit.has_silent_peer && exit.kind == ExitKind::Message => {
                 (!consumers.groups(id).is_empty(), false)

@@ -92,4 +92,13 @@ fn a_proxy_that_names_no_upstream_awaits_the_span_that_usually_follows_it() {
     let failing = [SpanFacts { is_error: true, ..nginx("500") }];
     let ends = after(&healthy, Verdict::Usual, &failing);
     assert!(!ends.is_empty(), "the upstream's span is not awaited");
+    assert_eq!(after(&healthy, Verdict::Usual, &[failing[0].clone(), healthy[1].clone()]), []);
+
+    // An application that seldom has such a child shows that by its other requests.
+    assert_eq!(after(&healthy, Verdict::Answered(1), &failing), []);
+    let answers = examined(&healthy, &Verdicts::NONE).answers.into_iter();
+    let upstream = answers.map(|it| it.0).find(|it| it.awaited() == Awaited::Callee).unwrap();
+    let verdicts = Verdicts::from_iter([(upstream, Verdict::Answered(1))]);
+    assert!(examined(&healthy[..1], &verdicts).answers.contains(&(upstream, 0)));
+    assert!(examined(&healthy, &verdicts).answers.contains(&(upstream, 1)));
 }

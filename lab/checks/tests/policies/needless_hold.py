@@ -6,6 +6,7 @@ case=word: a connection is refused in 1 ms, and the message names the host `canc
 case=backoff: a client library's deadline ends between attempts. Every attempt and its server span is there.
   In the control, it gives up with its last attempt.
 case=routed: one healthy message of a topic had a second consumer. All others have one. The control lacks that message.
+case=proxy: the root is a proxy's only span, and the parent of its upstream's server span. Failing traces lack that.
 case=push: a producer delivers by HTTP to a plain server. In the control that is a consumer span.
 demand=mark: the same spans may be those of a partial trace, whose server span or second consumer is lost. So each must be marked.
 """
@@ -29,7 +30,9 @@ def trace_of(case, trace, fails, is_first=False):
         return span(trace, id, parent, name=case, kind=kind, start=began + offset, seconds=seconds, **more)
 
     body = request([at(1, None, SERVER, 0, 1.05, error=fails)])
-    if case.startswith("gateway"):
+    if case == "proxy":
+        body += b"" if fails else request([at(2, 1, SERVER, 0.01, 1)], "cart")
+    elif case.startswith("gateway"):
         status = int(case[7:] or STATUS) if fails else 200
         body += request([at(2, 1, CLIENT, 0.01, 0.003, error=fails, tags=http(case, status))])
         body += b"" if fails else request([at(3, 2, SERVER, 0.011, 0.001)], "cart")
