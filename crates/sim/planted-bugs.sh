@@ -482,7 +482,7 @@ plant new-excuse-releases-nothing as_soon_as_its_open_end \
     'has_changed && verdict.is_some_and(Verdict::excuses)' 'false'
 file=planner/src/learning/history.rs
 plant failing-traces-revoke-what-is-usual of_a_failing_pod_is_marked \
-    'is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now)' 'self.witnesses().usually_have() && !self.has_waited_in_vain()'
+    'is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now)' 'self.usually_comes(awaited, now, 0) && !self.has_waited_in_vain()'
 plant a-late-span-brings-no-wait-back until_one_span_is_late 'tally.was_late' 'false'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < Draw::CONFIRMING_WEIGHT' 'false'

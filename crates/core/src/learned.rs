@@ -360,6 +360,9 @@ pub struct Tally {
     /// So many traces that the sample has counted without an answer have failed since, so that it could not have seen one.
     #[serde(default)]
     pub retracted: u32,
+    /// So many of the answers in [`Self::released`] came in late records, so their traces were counted by earlier tallies.
+    #[serde(default)]
+    pub late_answers: u32,
 }
 crate::growable!(Tally);
 
@@ -428,7 +431,10 @@ impl Tallies {
     /// the lack that was counted at the release.
     pub fn add_late_answer(&mut self, signature: Signature, answers: u16) {
         let tally = self.0.entry(signature).or_default();
-        tally.released.answered += u32::from(signature.awaited() != Awaited::Consumer);
+        if signature.awaited() != Awaited::Consumer {
+            tally.released.answered += 1;
+            tally.late_answers += 1;
+        }
         (tally.most, tally.was_late) = (tally.most.max(answers), true);
     }
 

@@ -15,19 +15,17 @@
 //!   ones or in the sample. So no number of traces that a bad pod or a stuck Collector leaves without it revokes that.
 //! - A usual callee is awaited even after its reply. So is any callee or follow-up that has come late, and in a quarter of the traces.
 //!   That ends when ten waits have been in vain, and begins again with one span that is late.
+//! - Failing traces speak for a follow-up only if the sample has hardly met its signature. `shares.rs` says how they are counted.
 //!
 //! A parent's verdict is revoked only once its share has moved by an eighth, so that it does not flap.
 
-use etg_core::{Awaited, Draw, Share, Signature, Tally, Verdict};
+use etg_core::{Awaited, Draw, Signature, Tally, Verdict};
 use etg_stream::LogicalTime;
 
-/// Counts are kept in fractions of a trace, as older traces fade.
-const ONE_TRACE: u64 = 256;
-const ENOUGH: u64 = 10 * ONE_TRACE;
+use super::shares::{ENOUGH, FailingTraces, ONE_TRACE, RECENT, Recent, Streak};
+
 /// Many endpoints have an ID in their name, and are met once. Those are only [seen](Verdict::Seen).
 const RECURRING: u64 = 3 * ONE_TRACE;
-/// Earlier traces fade so that all of them together count as no more than this.
-const RECENT: u64 = 32 * ONE_TRACE;
 /// The sample counts a call when it sees that, and the answer when that comes. SDKs send both in batches, which must not outweigh all else.
 const RECENT_CALLS: u64 = 256 * ONE_TRACE;
 pub const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
@@ -40,6 +38,9 @@ const ANSWERS_PER_VAIN_WAIT: u64 = 32;
 pub struct History {
     released: Recent,
     sampled: Recent,
+    sampled_streak: Streak,
+    /// The released traces again, counted so that no verdict distorts their share. Only callees and follow-ups have that.
+    failing: FailingTraces,
     /// The weight of the traces that were drawn at random since the last that may have had an answer, failing or not.
     drawn: u32,
     /// The most answers in one trace, and when that was last so.
@@ -53,36 +54,6 @@ pub struct History {
     vain_waits: [VainWaits; 2],
     pub seen_at: LogicalTime,
     pub verdict: Option<Verdict>,
-}
-
-/// The recent traces, and those of them that had an answer.
-#[derive(Clone, Copy, Debug, Default)]
-struct Recent {
-    traces: u64,
-    answered: u64,
-}
-
-impl Recent {
-    fn add(&mut self, share: Share, traces_max: u64) {
-        self.traces += u64::from(share.traces) * ONE_TRACE;
-        self.answered = self.traces.min(self.answered + u64::from(share.answered) * ONE_TRACE);
-        if self.traces > traces_max {
-            (self.traces, self.answered) = (traces_max, self.answered * traces_max / self.traces);
-        }
-    }
-
-    /// Whether three quarters lack it. That takes fewer if it `was_so` before.
-    fn mostly_lack(self, was_so: bool) -> bool {
-        8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces
-    }
-
-    fn usually_have(self) -> bool {
-        self.traces >= ENOUGH && 4 * self.answered >= 3 * self.traces
-    }
-
-    fn often_have(self) -> bool {
-        self.answered >= RECENT / 4 && 4 * self.answered >= self.traces
-    }
 }
 
 /// A leaky bucket, which each wait in vain fills and each answer drains.
@@ -120,12 +91,14 @@ impl History {
             verdict == Verdict::Slow || (verdict, awaited) == (Verdict::Usual, Awaited::FollowUp);
         let level = if verdict == Verdict::Lossy { 2 * ENOUGH } else { 0 };
         Self {
-            released: Recent { traces, answered },
+            released: Recent::new(traces, answered),
             sampled: if verdict == Verdict::Slow {
                 Recent::default()
             } else {
-                Recent { traces: answered, answered }
+                Recent::new(answered, answered)
             },
+            sampled_streak: Streak::default(),
+            failing: FailingTraces::of(Recent::new(traces, answered)),
             drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
             most: (verdict.answers(), now),
             has_reply: verdict.excuses(),
@@ -137,13 +110,23 @@ impl History {
         }
     }
 
-    pub fn add(&mut self, awaited: Awaited, mut tally: Tally, now: LogicalTime) {
-        self.released.add(tally.released, RECENT);
-        self.sampled
-            .add(tally.sampled, if awaited.may_be_implied() { RECENT_CALLS } else { RECENT });
+    /// Takes in a `tally`. A trace that awaits a span in vain is released after at most `wait_millis`.
+    pub fn add(&mut self, awaited: Awaited, mut tally: Tally, now: LogicalTime, wait_millis: u64) {
+        self.released.add(tally.released);
+        self.released.fade_to(RECENT);
+        if awaited.may_be_implied() {
+            let elapsed_millis = now.since(self.seen_at);
+            let is_awaited = matches!(self.verdict, Some(Verdict::Usual | Verdict::Slow));
+            self.failing.add(tally, is_awaited, now, elapsed_millis);
+            self.sampled.fade_over_time(elapsed_millis, RECENT_CALLS);
+            self.sampled.add(tally.sampled);
+        } else {
+            self.sampled.add(tally.sampled);
+            self.sampled.fade_to(RECENT);
+        }
         let kept = self.sampled.traces.saturating_sub(u64::from(tally.retracted) * ONE_TRACE);
         self.sampled.traces = kept.max(self.sampled.answered);
-        let Recent { traces, answered } = self.sampled;
+        let Recent { traces, answered, .. } = self.sampled;
         if awaited == Awaited::Behind && traces >= RECURRING && 2 * answered >= traces {
             tally.most = 1;
         }
@@ -155,18 +138,15 @@ impl History {
         self.has_reply |= tally.has_reply;
         self.seen_at = now;
         if awaited.may_be_implied() {
-            self.add_waits(awaited, tally, now);
+            self.sampled_streak.note(self.sampled, now);
+            if self.usually_comes(awaited, now, wait_millis) {
+                self.usual_at = Some(now);
+            }
+            self.add_waits(tally, now);
         }
     }
 
-    fn add_waits(&mut self, awaited: Awaited, tally: Tally, now: LogicalTime) {
-        // Failing traces overstate a follow-up, which may be the very span that has failed. And while a slow span is awaited, the
-        // traces that have it are released a hold before those that lack it.
-        let is_skewed = awaited == Awaited::FollowUp || self.verdict == Some(Verdict::Slow);
-        let witnesses = if is_skewed { self.witnesses() } else { self.released };
-        if self.sampled.usually_have() || witnesses.usually_have() {
-            self.usual_at = Some(now);
-        }
+    fn add_waits(&mut self, tally: Tally, now: LogicalTime) {
         if tally.was_late {
             (self.late_at, self.vain_waits) = (Some(now), Default::default());
         }
@@ -179,9 +159,33 @@ impl History {
         }
     }
 
-    /// The sample, unless that has hardly met the signature.
-    fn witnesses(&self) -> Recent {
-        if self.sampled.traces >= ENOUGH { self.sampled } else { self.released }
+    fn usually_comes(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
+        let is_usual_in_sample = match self.verdict {
+            // The traces that a policy keeps are held like failing ones, and join the sample only as they are released.
+            Some(Verdict::Slow) => self.sampled_streak.outlasts(wait_millis, now),
+            _ => self.sampled.usually_have(),
+        };
+        // Failing traces overstate a follow-up, which may be the very span that has failed.
+        let trusts_failing = awaited == Awaited::Callee || !self.is_sampled();
+        is_usual_in_sample || trusts_failing && self.failing.usually_have(now, wait_millis)
+    }
+
+    /// Whether the sample has met the signature often enough to speak for it.
+    fn is_sampled(&self) -> bool {
+        self.sampled.traces >= ENOUGH
+    }
+
+    /// Whether a span that has come late comes so often that the traces without one should wait.
+    fn is_worth_awaiting(&self, awaited: Awaited) -> bool {
+        if self.is_sampled() {
+            self.sampled.often_have()
+        } else if awaited == Awaited::Callee || self.verdict == Some(Verdict::Slow) {
+            self.failing.all.often_have()
+        } else {
+            // Many kinds of failure share the signature of one failing span. If some have a prompt child and others a
+            // rare late one, waiting would hold most traces and complete hardly any.
+            self.failing.all.often_gain_late()
+        }
     }
 
     fn has_waited_in_vain(&self) -> bool {
@@ -236,7 +240,7 @@ impl History {
             Verdict::Lossy
         } else if is_usual && (was_late || awaited == Awaited::Callee) {
             Verdict::Usual
-        } else if was_late && self.witnesses().often_have() {
+        } else if was_late && self.is_worth_awaiting(awaited) {
             Verdict::Slow
         } else {
             Verdict::Answered(1)

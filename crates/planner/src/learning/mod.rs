@@ -4,6 +4,7 @@
 //! verdicts are stored. A new leader starts its counts from those, and its day anew.
 
 mod history;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -52,6 +53,8 @@ pub(super) struct Learner {
     examined_at: LogicalTime,
     /// As [`TablePlan::puts_off_learning`] in the last plan. The sample then lags, and so must not be outvoted.
     is_put_off: bool,
+    /// The hold and the reach of the last plan, added up.
+    wait_millis: u64,
 }
 
 impl Learner {
@@ -84,7 +87,7 @@ impl Learner {
             let concerned = self.signatures.get(&signature.concerns());
             let was_excused = concerned.and_then(|it| it.verdict).is_some_and(Verdict::excuses);
             let history = self.signatures.entry(signature).or_default();
-            history.add(signature.awaited(), tally, now);
+            history.add(signature.awaited(), tally, now, self.wait_millis);
             let verdict = history.judge(signature.awaited(), now);
             let must_wait =
                 self.is_put_off && shortens_wait(signature.awaited(), history.verdict, verdict);
@@ -196,6 +199,8 @@ impl Learner {
 
     pub fn on_planned(&mut self, plan: &Plan) {
         self.has_revoked = false;
+        self.wait_millis = plan.settings.hold.as_ref().map_or(0, |it| it.millis)
+            + plan.settings.bounds.reach.millis.unwrap_or(0);
         self.is_put_off = plan.table.as_ref().is_some_and(|it| it.puts_off_learning);
         if plan.table.as_ref().is_some_and(|table| table.examines_all) {
             (self.has_excused, self.examined_at) = (false, plan.indexed_until);

@@ -119,7 +119,8 @@ struct Lessons {
 impl Lessons {
     fn new(awaited: Awaited) -> Self {
         let signature = Signature::new(awaited, [b"a", b""]);
-        Self { signature, learner: Learner::default(), now: LogicalTime(0) }
+        let learner = Learner { wait_millis: 66_000, ..Learner::default() };
+        Self { signature, learner, now: LogicalTime(0) }
     }
 
     /// The verdict after `tally`.
@@ -139,6 +140,19 @@ impl Lessons {
     fn lack(&mut self, traces: u32) -> Option<Verdict> {
         let released = Share { traces, answered: 0 };
         self.add(Tally { released, has_reply: true, in_vain: [traces, 0], ..Tally::default() })
+    }
+
+    /// The verdict after so many failing `traces` were released, of which so many were `answered`.
+    fn release(&mut self, traces: u32, answered: u32) -> Option<Verdict> {
+        let (released, most) = (Share { traces, answered }, (answered > 0).into());
+        self.add(Tally { released, most, has_reply: true, ..Tally::default() })
+    }
+
+    /// The verdict after late records have brought the spans of so many failing `traces`.
+    fn answer_late(&mut self, traces: u32) -> Option<Verdict> {
+        let mut tallies = Tallies::default();
+        (0..traces).for_each(|_| tallies.add_late_answer(self.signature, 1));
+        self.add(tallies.0[&self.signature])
     }
 
     fn come_late(&mut self) -> Option<Verdict> {
@@ -270,4 +284,68 @@ fn sampled_traces_that_have_failed_since_do_not_count_against_a_span() {
     let mut peer = Lessons::new(Awaited::Callee);
     assert_eq!(peer.sample(40, 20, 0), Some(Verdict::Answered(1)));
     assert_eq!(peer.add(Tally { retracted: 20, ..Tally::default() }), Some(Verdict::Usual));
+}
+
+/// Four failing traces in ten get the span late. Once it is awaited, only those are released for a whole hold.
+#[test]
+fn a_span_does_not_become_usual_because_the_traces_without_it_are_still_held() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let mut often = Lessons::new(awaited);
+        often.release(30, 0);
+        assert_eq!(often.answer_late(12), Some(Verdict::Slow));
+        assert!((0..60).all(|_| often.release(4, 4) == Some(Verdict::Slow)), "{awaited:?}");
+        assert!((0..600).all(|_| often.release(10, 4) == Some(Verdict::Slow)), "{awaited:?}");
+    }
+}
+
+#[test]
+fn a_slow_span_that_all_failing_traces_have_becomes_usual() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let mut always = Lessons::new(awaited);
+        always.release(12, 0);
+        always.answer_late(12);
+        assert_eq!((0..70).map(|_| always.release(1, 1)).last(), Some(Some(Verdict::Usual)));
+    }
+}
+
+#[test]
+fn late_spans_of_a_burst_that_has_ended_do_not_make_their_kind_usual() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let mut failing = Lessons::new(awaited);
+        failing.release(1_000, 0);
+        assert_eq!(failing.answer_late(50), Some(Verdict::Answered(1)));
+
+        let mut healthy = Lessons::new(awaited);
+        healthy.sample(2_000, 0, 0);
+        healthy.sample(0, 200, 0);
+        assert_eq!(healthy.come_late(), Some(Verdict::Answered(1)));
+    }
+}
+
+#[test]
+fn prompt_follow_ups_of_some_failing_traces_and_a_late_one_hold_no_others() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.release(100, 40);
+    assert_eq!(work.answer_late(3), Some(Verdict::Answered(1)));
+}
+
+/// A third of the calls still get a span. In each burst of failures, those traces are released first.
+#[test]
+fn awaiting_a_peer_does_not_keep_it_usual_for_ever() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert_eq!(peer.release(10, 10), Some(Verdict::Usual));
+    for _ in 0..25 {
+        peer.now = peer.now.plus(3_600_000);
+        peer.release(100, 100);
+        peer.release(200, 0);
+    }
+    assert!(peer.sample(300, 100, 0) != Some(Verdict::Usual));
+}
+
+#[test]
+fn a_span_does_not_become_usual_while_the_kept_traces_without_it_are_held() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    peer.sample(30, 12, 0);
+    assert_eq!(peer.come_late(), Some(Verdict::Slow));
+    assert!((0..60).all(|_| peer.sample(4, 4, 0) == Some(Verdict::Slow)));
 }

@@ -1,0 +1,125 @@
+//! Estimates the share of traces that have some span, from tallies that report traces out of order.
+//!
+//! A verdict on what is usual lasts for a day, so a share must not be too high even for a moment. Two things can raise it:
+//!
+//! - **An answer is counted after its trace**, if it comes in a late record or the sample sees it later. Suppose that 1,000
+//!   traces fail in a burst, and 50 get a late span. Had the 1,000 faded to 32 by then, all would seem to have one. So where
+//!   answers are counted apart, traces [fade over minutes](Recent::fade_over_time), however many come after them.
+//! - **While a span is awaited, the traces that have it are released a hold before those that lack it.** For that long it
+//!   seems to come always. So a high share [must outlast the wait](Streak).
+
+use etg_core::{Share, Tally};
+use etg_stream::LogicalTime;
+
+/// Counts are kept in fractions of a trace, as older traces fade.
+pub const ONE_TRACE: u64 = 256;
+pub const ENOUGH: u64 = 10 * ONE_TRACE;
+/// Earlier traces fade until all of them together count as this.
+pub const RECENT: u64 = 32 * ONE_TRACE;
+/// Traces that fade over time lose half their weight in about three minutes.
+const FADING_MILLIS: u64 = 256_000;
+
+/// The recent traces, those of them that had an answer, and those whose answer was in a late record.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Recent {
+    pub traces: u64,
+    pub answered: u64,
+    late: u64,
+}
+
+impl Recent {
+    pub fn new(traces: u64, answered: u64) -> Self {
+        Self { traces, answered, late: 0 }
+    }
+
+    pub fn add(&mut self, share: Share) {
+        self.traces += u64::from(share.traces) * ONE_TRACE;
+        self.answered = self.traces.min(self.answered + u64::from(share.answered) * ONE_TRACE);
+    }
+
+    /// Scales all counts down, so that the traces weigh at most `weight`.
+    pub fn fade_to(&mut self, weight: u64) {
+        if self.traces > weight {
+            let traces = u128::from(self.traces);
+            let faded = |count: u64| ((u128::from(count) * u128::from(weight) + traces / 2) / traces) as u64;
+            *self = Self { traces: weight, answered: faded(self.answered), late: faded(self.late) };
+        }
+    }
+
+    /// Lets the traces fade for `elapsed_millis`, but not below `weight_min`.
+    pub fn fade_over_time(&mut self, elapsed_millis: u64, weight_min: u64) {
+        let weight = self.traces.saturating_mul(FADING_MILLIS) / (FADING_MILLIS + elapsed_millis);
+        self.fade_to(weight.max(weight_min));
+    }
+
+    /// Whether three quarters lack the span. That takes fewer if it `was_so` before.
+    pub fn mostly_lack(self, was_so: bool) -> bool {
+        8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces
+    }
+
+    pub fn usually_have(self) -> bool {
+        self.traces >= ENOUGH && 4 * self.answered >= 3 * self.traces
+    }
+
+    pub fn often_have(self) -> bool {
+        self.answered >= RECENT / 4 && 4 * self.answered >= self.traces
+    }
+
+    /// Whether a quarter of the traces that were released without the span have got it in a late record.
+    pub fn often_gain_late(self) -> bool {
+        Self::new(self.traces - self.answered + self.late, self.late).often_have()
+    }
+}
+
+/// For how long three quarters of some traces have had a span, without a break.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Streak {
+    since: Option<LogicalTime>,
+}
+
+impl Streak {
+    pub fn note(&mut self, traces: Recent, now: LogicalTime) {
+        self.since = self.since.or(Some(now)).filter(|_| traces.usually_have());
+    }
+
+    pub fn outlasts(self, millis: u64, now: LogicalTime) -> bool {
+        self.since.is_some_and(|it| now.since(it) > millis)
+    }
+}
+
+/// What the released traces show of a span that is awaited only by a verdict.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FailingTraces {
+    /// The traces with all their answers.
+    pub all: Recent,
+    streak: Streak,
+    /// The traces since the span was last awaited, without their late records. Nothing overstates this share.
+    prompt: Recent,
+}
+
+impl FailingTraces {
+    pub fn of(all: Recent) -> Self {
+        Self { all, ..Self::default() }
+    }
+
+    /// Takes in a `tally` that comes `elapsed_millis` after the last, at a time when the span `is_awaited` or not.
+    pub fn add(&mut self, tally: Tally, is_awaited: bool, now: LogicalTime, elapsed_millis: u64) {
+        self.all.fade_over_time(elapsed_millis, RECENT);
+        self.all.add(tally.released);
+        self.all.late =
+            self.all.answered.min(self.all.late + u64::from(tally.late_answers) * ONE_TRACE);
+        self.streak.note(self.all, now);
+        if is_awaited {
+            self.prompt = Recent::default();
+        } else {
+            let answered = tally.released.answered.saturating_sub(tally.late_answers);
+            self.prompt.add(Share { answered, ..tally.released });
+            self.prompt.fade_to(RECENT);
+        }
+    }
+
+    /// Whether three quarters of the traces have the span, given that one without it is released within `wait_millis`.
+    pub fn usually_have(&self, now: LogicalTime, wait_millis: u64) -> bool {
+        self.prompt.usually_have() || self.streak.outlasts(wait_millis, now)
+    }
+}
