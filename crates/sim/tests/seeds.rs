@@ -103,6 +103,12 @@ fn promises_hold_once_proxies_and_delayed_jobs_have_taught_the_store() {
 }
 
 #[test]
+fn promises_hold_once_spans_within_processes_have_taught_the_store() {
+    const HABIT: usize = 43;
+    checked_seeds((Twist::first_seed(HABIT, Kind::Hold)..).step_by(10).take(24));
+}
+
+#[test]
 fn promises_hold_with_receivers() {
     let records = first_seeds(Kind::Receivers, 100);
     assert!(records.iter().any(|it| !it.log.dropped.is_empty()), "no sender gave up");

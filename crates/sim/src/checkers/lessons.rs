@@ -100,6 +100,7 @@ impl Teaching {
         let is_learned = |(lack, times): &(&Lack, &Vec<Duration>)| {
             let needed = match lack {
                 Lack::Parent | Lack::FurtherAttempt => return false,
+                Lack::UsualFollowUp | Lack::PossibleFollowUp => return false,
                 Lack::Callee | Lack::Consumer | Lack::Proxy | Lack::BehindProxy => EXCUSING_TRACES,
                 Lack::SharedParent | Lack::AnsweredCallee => SHARE_TRACES,
                 Lack::FurtherConsumer => 1,
@@ -124,7 +125,9 @@ impl Lessons {
     }
 
     pub fn may_await(&self, lack: Lack) -> bool {
-        lack.is_awaited_at_first() || lack == Lack::FurtherAttempt || self.0.contains(&lack)
+        lack.is_awaited_at_first()
+            || matches!(lack, Lack::FurtherAttempt | Lack::UsualFollowUp | Lack::PossibleFollowUp)
+            || self.0.contains(&lack)
     }
 }
 

@@ -17,7 +17,7 @@ pub use self::partition::{Batching, Partition, Transaction};
 pub use self::producers::{Outage, Timing, World};
 pub use self::promise::{FailingTrace, Span, Time};
 pub use self::sdk::{
-    Arrival, Lack, Reconfiguration, Role, SdkSpan, SdkTraffic, WALL_CLOCK_MILLIS, lacks,
+    Arrival, Habit, Lack, Reconfiguration, Role, SdkSpan, SdkTraffic, WALL_CLOCK_MILLIS, lacks,
     settings_of, trace_id,
 };
 pub use self::senders::{BACKOFF_MAX, Sender, TRY_TIMEOUT};

@@ -2,6 +2,9 @@
 //!
 //! A line whose tags begin with `kind` is *structured*: its span also gets an ID, a parent, a kind, an
 //! end, a link, and the other tags as attributes. The tag `service` names the service of its resource.
+//!
+//! A store learns from spans whose names differ only in their numbers. So that no two structured spans are alike by chance, their
+//! names have symbols for the digits. Spans that are meant to be alike have the tag `name`, and their line in an attribute.
 
 use etg_span::Format;
 use prost::Message;
@@ -10,6 +13,10 @@ use serde_json::{Value, json};
 const STATUS_CODE_ERROR: i32 = 2;
 const SPANS_PER_RESOURCE: usize = 2;
 const UNDECODABLE: &str = "an undecodable span of ";
+const DIGITS: &str = "0123456789";
+const DIGIT_SYMBOLS: &str = "!#$%()*+,;";
+/// The attribute with the line of a span whose name is not that.
+const LINE_KEY: &str = "line";
 
 #[derive(Message)]
 struct Request {
@@ -121,6 +128,17 @@ fn is_structured(line: &str) -> bool {
     line.contains("|kind=")
 }
 
+/// A structured `line` with each character of `from` replaced by that of `to`. Any other line stays as it is.
+fn translate(line: &str, from: &str, to: &str) -> String {
+    let replace = |it: char| from.find(it).map_or(it, |place| to.as_bytes()[place].into());
+    if is_structured(line) { line.chars().map(replace).collect() } else { line.into() }
+}
+
+/// The name of the span of a `line` without the tag `name`. It is as long as the line.
+pub fn unique_name(line: &str) -> String {
+    translate(line, DIGITS, DIGIT_SYMBOLS)
+}
+
 /// The number of the resource of the span at this `place` in a record. A structured span has that of its
 /// tag `resource`, or else the first, so that their copies are identical wherever they lie.
 pub fn resource_of(place: usize, line: &str) -> usize {
@@ -149,7 +167,7 @@ impl Span {
     fn of_line(line: &str) -> Self {
         let (id, start_time, code) = parse(line);
         let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
-        let mut span = Self { trace_id, name: line.into(), start_time, status, ..Self::default() };
+        let mut span = Self { trace_id, name: unique_name(line), start_time, status, ..Self::default() };
         if is_structured(line) {
             span.add_structure(line).expect("structured lines are well formed");
         }
@@ -169,6 +187,10 @@ impl Span {
             match tag.split_once('=')? {
                 ("error" | "service" | "resource", _) => {}
                 ("kind", kind) => self.kind = kind.parse().ok()?,
+                ("name", name) => {
+                    self.name = name.into();
+                    self.attributes.insert(0, Attribute::new(LINE_KEY, line.into()));
+                }
                 ("link", target) => {
                     let (trace, span) = target.split_once(':')?;
                     let trace_id = u128::from_str_radix(trace, 16).ok()?.to_be_bytes().into();
@@ -189,7 +211,7 @@ impl Span {
         let code = self.status.as_ref().map_or(0, |status| status.code);
         let mut span = json!({"traceId": hex(&self.trace_id), "name": self.name,
             "startTimeUnixNano": self.start_time.to_string(), "status": {"code": code}});
-        if is_structured(&self.name) {
+        if !self.span_id.is_empty() {
             let link =
                 |it: &Link| json!({"traceId": hex(&it.trace_id), "spanId": hex(&it.span_id)});
             span["spanId"] = hex(&self.span_id).into();
@@ -241,16 +263,23 @@ pub fn encode(format: Format, lines: &[String]) -> Vec<u8> {
 
 /// A page of output in `format`, as it would be if the input had been lines.
 pub fn to_lines(format: Format, page: &[u8]) -> Vec<u8> {
-    let name = |item: &[u8]| match format {
-        Format::OtlpJson => {
+    let text = |item: &[u8]| -> Option<String> {
+        if format == Format::OtlpJson {
             let request: Value = serde_json::from_slice(item).ok()?;
-            Some(request.pointer("/resourceSpans/0/scopeSpans/0/spans/0/name")?.as_str()?.into())
+            let span = request.pointer("/resourceSpans/0/scopeSpans/0/spans/0")?;
+            let line = Some(&span["attributes"][0]).filter(|it| it["key"] == LINE_KEY);
+            return Some(line.map_or(&span["name"], |it| &it["value"]["stringValue"]).as_str()?.into());
         }
-        _ => Some(Request::decode(item).ok()?.resources.pop()?.scopes.pop()?.spans.pop()?.name),
+        let span = Request::decode(item).ok()?.resources.pop()?.scopes.pop()?.spans.pop()?;
+        let line = span.attributes.into_iter().find(|it| it.key == LINE_KEY);
+        Some(line.map_or(span.name, |it| it.value.text))
     };
     let line = |item: &[u8]| match item {
         [] => String::new(),
-        _ => name(item).unwrap_or_else(|| "an item that does not decode".into()),
+        _ => text(item).map_or_else(
+            || "an item that does not decode".into(),
+            |it| translate(&it, DIGIT_SYMBOLS, DIGITS),
+        ),
     };
     match format {
         Format::Lines => page.to_vec(),

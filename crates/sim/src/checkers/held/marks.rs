@@ -118,13 +118,16 @@ pub fn an_expired_hold_is_marked_truthfully(evidence: &Evidence) -> Result<(), S
         let may_be_recent = !evidence.is_undisturbed(history.life())
             || !evidence.is_plain(history, error, trace.read_at)
             || is_recent(history.last_entry(trace));
-        history.may_be_open(history.lacks(&trace.spans, |at| seen.contains(&at)))
+        let mut lacks = history.lacks(&trace.spans, |at| seen.contains(&at));
+        lacks.remove(&Lack::PossibleFollowUp);
+        history.may_be_open(lacks)
             || evidence.most.holds_beyond(evidence.least(history).reach) && may_be_recent
     })
 }
 
 /// The mark needs a missing parent, of an endpoint that has one in another trace. Or it needs a missing span that
 /// earlier traces can have excused, or the server span of a call whose peer earlier traces have shown to send those.
+/// Or it needs the missing child of a span that always hands work over.
 pub fn a_doubtful_excuse_is_marked_truthfully(evidence: &Evidence) -> Result<(), String> {
     let has_parent = |spans: &Vec<SdkSpan>| {
         let mut parents = spans.iter().filter(|it| it.has_shared_endpoint).flat_map(|it| it.parent);
@@ -138,6 +141,7 @@ pub fn a_doubtful_excuse_is_marked_truthfully(evidence: &Evidence) -> Result<(),
             || has_come && lacks.contains(&Lack::SharedParent)
             || lacks.contains(&Lack::AnsweredCallee)
                 && history.may_be_open([Lack::AnsweredCallee].into())
+            || lacks.contains(&Lack::UsualFollowUp)
             || history.may_be_excused(lacks)
     })
 }

@@ -12,6 +12,7 @@
 //! which it began must be marked.
 
 mod evidence;
+mod habits;
 mod marks;
 mod spans;
 
@@ -21,6 +22,7 @@ use etg_core::{Doubt, OutputCounts};
 
 pub use self::evidence::hold_expiry;
 use self::evidence::{Evidence, Times};
+use self::habits::*;
 use self::marks::*;
 use self::spans::*;
 use crate::checkers::violation::{Checker, Violation, ensure, judge};
@@ -50,6 +52,8 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("late_records_follow_their_trace", late_records_follow_their_trace),
         ("an_expired_hold_is_marked_truthfully", an_expired_hold_is_marked_truthfully),
         ("a_doubtful_excuse_is_marked_truthfully", a_doubtful_excuse_is_marked_truthfully),
+        ("no_habit_marks_a_whole_trace", no_habit_marks_a_whole_trace),
+        ("habits_are_learned", habits_are_learned),
         ("other_marks_are_truthful", other_marks_are_truthful),
         ("an_undecodable_span_marks_just_its_trace", an_undecodable_span_marks_just_its_trace),
         ("snapshots_precede_their_trace", snapshots_precede_their_trace),
