@@ -38,6 +38,17 @@ fn a_parent_that_a_filter_drops_is_excused_for_one_name_of_child() {
 }
 
 #[test]
+fn spans_that_follow_no_convention_and_differ_only_in_an_id_are_alike() {
+    for kind in [Internal, Server, Consumer] {
+        let child = |name| [named(name, span(2, 1, kind))];
+        let awaits = |name| after(&child("reserve 17"), Verdict::Excused, &child(name)).len();
+        assert_eq!([awaits("reserve 18"), awaits("charge 17")], [0, 1]);
+        let follow_up = |name| child(name)[0].outline(Service::default(), &[]).exit_or_handover();
+        assert_eq!(follow_up("start job 17"), follow_up("start job 18"));
+    }
+}
+
+#[test]
 fn endpoints_that_differ_only_in_an_id_are_alike() {
     for (attribute, kind) in [(NEW_GET, Server), (("messaging.system", text("mqtt")), Consumer)] {
         let entry = |name| [named(name, with(std::slice::from_ref(&attribute), span(2, 1, kind)))];
