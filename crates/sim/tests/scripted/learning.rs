@@ -805,3 +805,16 @@ fn a_caller_that_is_slow_from_the_start_is_not_taken_to_be_outside() {
     let record = run(&script.lookback_seconds(60.0).true_clocks().scenario());
     assert_eq!((record.counts.traces, record.counts.late_spans), (12, 0));
 }
+
+/// The first sixty traces are marked, as their roots are longer than the lookback. A third of their calls have a server span.
+#[test]
+fn marked_traces_do_not_count_only_when_they_have_a_span() {
+    let long = |n: u32| {
+        let at = 20.0 + f64::from(n) / 2.0;
+        let trace = vec![failed_root(at).lasts(15.0), SdkSpan::new(Call).child_of(0).enters(0, at)];
+        if n.is_multiple_of(3) { served_at(trace, at) } else { trace }
+    };
+    let script = (0..60).fold(store().lookback_seconds(10.0), |it, n| it.sdk_trace(&long(n)));
+    let record = script.sdk_trace(&replied(70.0)).ends_at(110.0).true_clocks().check();
+    assert_eq!((record.counts.possibly_incomplete, marked(&record, HoldExpired)), (60, vec![]));
+}
