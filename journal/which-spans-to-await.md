@@ -86,7 +86,7 @@ It sent other libraries' spans to both programs, 16 failing traces of each shape
 |---|---|---|---|
 | A read timeout as Guzzle's or Connect's `ConnectException`, or as `APIConnectionTimeoutError`. Or "request timed out" and then a timeout while connecting | Whole | **Partial and unmarked** | A bare `ConnectException` now gives way to any word of a timeout, and more words show that a request was sent |
 | curl's timeouts while resolving and connecting | Held and marked | The same | They count as failures to connect |
-| A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | [An attempt was taken back](#names-with-ids) |
+| A filtered parent or a handover, where the span's name has an ID | Held and marked, or partial and unmarked | The same | [Fixed later](#names-with-ids) |
 | A server without spans, in the network and on the port of pods that the same code calls by address | Unmarked | Marked | It is in the limits. A pod that loses its spans from its start looks the same |
 | A usual peer's 503 whose span is lost | Partial and unmarked | The same | It was [fixed later](bugs/ua1-503-passes-for-a-load-balancer.md). The mark also falls on the answers of a load balancer |
 
@@ -94,6 +94,15 @@ While learning was put off, a slow span's verdict could still end. No verdict th
 
 ## Names with IDs
 
-[A patch](names-without-ids.patch) leaves IDs out of the names of spans within a process. It was taken back, since 28 tests of the simulator failed with it, by waits and by marks.
-The simulator names each span by its whole line, so no two had been alike. That also means that **no seed exercises what is learned about follow-ups and local parents**.
-Whether those failures are the checkers' ignorance of the new verdicts, or waits that real traffic would have too, is not traced. Give the simulator shared names first.
+Spans within a process go by their names without IDs. A first attempt at that was taken back, since 28 tests of the simulator failed with it, by waits and by marks.
+The simulator names each span by its whole line, so no two had been alike, and without IDs all were. That also meant that no seed exercised what is learned about follow-ups and local parents, and so none showed [FU1](bugs/fu1-late-follow-ups-hold-whole-traces.md).
+
+Simulated names now have symbols for their digits, and so stay unique. They keep their length, so frozen scenarios are translated as they are loaded and no record moves.
+The seeds from 435000000000 and 438000000000 on add hundreds of traces whose spans share a name with an ID in it, and one of four habits.
+
+| Habit | The checkers demand |
+|---|---|
+| A filter drops the parent | The last trace does not wait for the hold |
+| A child always comes late | The last trace is whole |
+| A child comes late in 40% of the traces | No whole trace is marked |
+| A child comes at once in a third, and late in 5% | No trace waits or is marked |
