@@ -41,7 +41,9 @@ impl Recent {
     pub fn fade_to(&mut self, weight: u64) {
         if self.traces > weight {
             let traces = u128::from(self.traces);
-            let faded = |count: u64| ((u128::from(count) * u128::from(weight) + traces / 2) / traces) as u64;
+            let faded = |count: u64| {
+                ((u128::from(count) * u128::from(weight) + traces / 2) / traces) as u64
+            };
             *self = Self { traces: weight, answered: faded(self.answered), late: faded(self.late) };
         }
     }

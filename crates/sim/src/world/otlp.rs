@@ -167,7 +167,8 @@ impl Span {
     fn of_line(line: &str) -> Self {
         let (id, start_time, code) = parse(line);
         let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
-        let mut span = Self { trace_id, name: unique_name(line), start_time, status, ..Self::default() };
+        let mut span =
+            Self { trace_id, name: unique_name(line), start_time, status, ..Self::default() };
         if is_structured(line) {
             span.add_structure(line).expect("structured lines are well formed");
         }
@@ -268,7 +269,9 @@ pub fn to_lines(format: Format, page: &[u8]) -> Vec<u8> {
             let request: Value = serde_json::from_slice(item).ok()?;
             let span = request.pointer("/resourceSpans/0/scopeSpans/0/spans/0")?;
             let line = Some(&span["attributes"][0]).filter(|it| it["key"] == LINE_KEY);
-            return Some(line.map_or(&span["name"], |it| &it["value"]["stringValue"]).as_str()?.into());
+            return Some(
+                line.map_or(&span["name"], |it| &it["value"]["stringValue"]).as_str()?.into(),
+            );
         }
         let span = Request::decode(item).ok()?.resources.pop()?.scopes.pop()?.spans.pop()?;
         let line = span.attributes.into_iter().find(|it| it.key == LINE_KEY);

@@ -18,7 +18,8 @@ pub fn no_habit_marks_a_whole_trace(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, _| {
         let is_optional =
             matches!(habit_of(history), Some(Habit::OftenHandsOver | Habit::SeldomHandsOverLate));
-        let entered_together = history.entries().map(|it| it.1).min() == Some(history.last_entry(trace));
+        let entered_together =
+            history.entries().map(|it| it.1).min() == Some(history.last_entry(trace));
         let has_all = trace.spans.len() == history.spans.len();
         !(is_optional && entered_together && has_all && evidence.traffic.changes.is_empty())
             || !trace.is_marked(Doubt::HoldExpired) && !trace.is_marked(Doubt::NotAwaited)
