@@ -1168,6 +1168,6 @@ An independent check, which wrote none of them, read each of these against its e
 - `senders_queue.py`, `lost_receiver.py` and `bad_link.py` have the option `or_marked`. Only new cases use it.
 ## Spans that share a name in the simulator
 
-- Simulated spans have symbols for the digits in their names, also in frozen scenarios as they are loaded. The engine now leaves IDs out of names, and would have taken all spans to be alike. No record changes its size or place.
+- Simulated spans have symbols for the digits in their names. The engine now leaves IDs out of names, and would have taken all spans to be alike. No record changes its size or place, and frozen scenarios stay as they are.
 - `an_expired_hold_is_marked_truthfully`, `a_doubtful_excuse_is_marked_truthfully` and `wait_is_bounded` know of follow-ups and filtered parents. That applies only to spans with a habit, which no earlier scenario has.
 - The planted bug `failing-traces-revoke-what-is-usual` calls the function that replaced `witnesses`.

@@ -97,7 +97,7 @@ While learning was put off, a slow span's verdict could still end. No verdict th
 Spans within a process go by their names without IDs. A first attempt at that was taken back, since 28 tests of the simulator failed with it, by waits and by marks.
 The simulator names each span by its whole line, so no two had been alike, and without IDs all were. That also meant that no seed exercised what is learned about follow-ups and local parents, and so none showed [FU1](bugs/fu1-late-follow-ups-hold-whole-traces.md).
 
-Simulated names now have symbols for their digits, and so stay unique. They keep their length, so frozen scenarios are translated as they are loaded and no record moves.
+Simulated names now have symbols for their digits, and so stay unique. Frozen scenarios keep their old names.
 The seeds from 435000000000 and 438000000000 on add hundreds of traces whose spans share a name with an ID in it, and one of four habits.
 
 | Habit | The checkers demand |

@@ -31,12 +31,7 @@ pub fn freeze(name: &str, scenario: &Scenario) -> io::Result<PathBuf> {
 /// The scenario that was frozen under `name`.
 pub fn load(name: &str) -> io::Result<Scenario> {
     let json = zstd::decode_all(fs::File::open(folder().join(format!("{name}{SUFFIX}")))?)?;
-    let mut scenario: Scenario = serde_json::from_slice(&json)?;
-    // In older files the names of spans differ only in their numbers, so a store would take all those spans to be alike.
-    if scenario.world.sdk_traffic.is_some() {
-        scenario.world.streams.iter_mut().for_each(|it| it.make_names_unique());
-    }
-    Ok(scenario)
+    Ok(serde_json::from_slice(&json)?)
 }
 
 /// The names of all frozen scenarios, in order.

@@ -134,11 +134,6 @@ fn translate(line: &str, from: &str, to: &str) -> String {
     if is_structured(line) { line.chars().map(replace).collect() } else { line.into() }
 }
 
-/// The name of the span of a `line` without the tag `name`. It is as long as the line.
-pub fn unique_name(line: &str) -> String {
-    translate(line, DIGITS, DIGIT_SYMBOLS)
-}
-
 /// The number of the resource of the span at this `place` in a record. A structured span has that of its
 /// tag `resource`, or else the first, so that their copies are identical wherever they lie.
 pub fn resource_of(place: usize, line: &str) -> usize {
@@ -168,7 +163,7 @@ impl Span {
         let (id, start_time, code) = parse(line);
         let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
         let mut span =
-            Self { trace_id, name: unique_name(line), start_time, status, ..Self::default() };
+            Self { trace_id, name: translate(line, DIGITS, DIGIT_SYMBOLS), start_time, status, ..Self::default() };
         if is_structured(line) {
             span.add_structure(line).expect("structured lines are well formed");
         }

@@ -52,23 +52,6 @@ impl Stream {
         stream
     }
 
-    /// Gives each span that is named by its plain line the name that it would get today. No record changes its place or its size.
-    pub fn make_names_unique(&mut self) {
-        let mut start = 0;
-        for (lines, &end) in self.lines.iter().zip(&self.record_ends) {
-            for line in lines.iter().filter(|it| !it.contains("&name=")) {
-                let Some(found) = memchr::memmem::find(&self.bytes[start..end], line.as_bytes())
-                else {
-                    continue;
-                };
-                start += found + line.len();
-                self.bytes[start - line.len()..start]
-                    .copy_from_slice(otlp::unique_name(line).as_bytes());
-            }
-            start = end;
-        }
-    }
-
     /// A file that each record enters at its time, and that ends with the last or at `ends_at`.
     pub fn scheduled(
         rng: &mut Rng,
