@@ -132,7 +132,7 @@ impl Signature {
 
     /// Whether it stands for [those that were forgotten](Self::of_forgotten).
     pub fn is_of_forgotten(self) -> bool {
-        self.0 <= 3
+        self == Self::of_forgotten(self.awaited())
     }
 
     /// The signature whose excuse an answer to this one calls into question: itself, or the peer that it is behind.
@@ -183,14 +183,20 @@ impl Verdict {
     }
 
     /// Whether a trace waits or is marked for a span of this kind, for which it would be neither without the verdict.
-    /// Follow-ups are left out, as no verdict for the forgotten could stand for them.
     pub fn lengthens(self, awaited: Awaited) -> bool {
         match awaited {
-            Awaited::Parent | Awaited::LocalParent | Awaited::FollowUp => false,
-            Awaited::Callee => matches!(self, Self::Usual | Self::Lossy | Self::Slow),
+            Awaited::Parent | Awaited::LocalParent => false,
+            Awaited::Callee | Awaited::FollowUp => {
+                matches!(self, Self::Usual | Self::Lossy | Self::Slow)
+            }
             Awaited::Consumer => self.answers() > 1,
             Awaited::Behind => true,
         }
+    }
+
+    /// Whether it holds even while verdicts of its kind are [forgotten](Signature::of_forgotten), since it excuses or marks by itself.
+    pub fn overrides_forgotten(self, awaited: Awaited) -> bool {
+        self.excuses() || self.lengthens(awaited) && self != Self::Slow
     }
 
     /// Whether its span is not awaited although it may come.
@@ -214,12 +220,18 @@ impl Verdicts {
     }
 
     /// The verdict by which an end with `signature` waits. While some that lengthened a wait are [forgotten](Signature::of_forgotten),
-    /// it may have had one of those, unless its own excuses it or lengthens the wait too.
+    /// it may have had one of those, unless its own [overrides that](Verdict::overrides_forgotten).
     #[inline]
     pub fn for_waiting(&self, signature: Signature) -> Option<Verdict> {
         let (own, awaited) = (self.of(signature), signature.awaited());
-        let telling = own.filter(|it| it.excuses() || it.lengthens(awaited));
-        telling.or_else(|| self.of(Signature::of_forgotten(awaited))).or(own)
+        match own {
+            Some(it) if it.overrides_forgotten(awaited) => own,
+            _ => match self.of(Signature::of_forgotten(awaited)) {
+                // A slow span is still awaited, and may have been usual before it was forgotten.
+                Some(_) if own == Some(Verdict::Slow) => Some(Verdict::Usual),
+                forgotten => forgotten.or(own),
+            },
+        }
     }
 
     /// Whether a span has been seen behind `peer`, so that a call to it which was abandoned is never excused.

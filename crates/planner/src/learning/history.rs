@@ -159,6 +159,14 @@ impl History {
         }
     }
 
+    /// For the history that stands for [forgotten](Signature::of_forgotten) peers: takes in the waits of all the calls that go by its
+    /// verdict. Once those have been in vain, their traces are marked without a wait. Returns whether the verdict has changed.
+    pub fn add_waits_of_forgotten(&mut self, waits: Tally, now: LogicalTime) -> bool {
+        self.add_waits(waits, now);
+        let verdict = Some(if self.has_waited_in_vain() { Verdict::Lossy } else { Verdict::Usual });
+        std::mem::replace(&mut self.verdict, verdict) != verdict
+    }
+
     fn usually_comes(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
         let is_usual_in_sample = match self.verdict {
             // The traces that a policy keeps are held like failing ones, and join the sample only as they are released.
@@ -195,6 +203,10 @@ impl History {
 
     pub fn lengthens(&self, signature: Signature) -> bool {
         self.verdict.is_some_and(|it| it.lengthens(signature.awaited()))
+    }
+
+    pub fn is_excused(&self) -> bool {
+        self.verdict.is_some_and(Verdict::excuses)
     }
 
     /// Whether a released trace has had it, and not only one of the sample.

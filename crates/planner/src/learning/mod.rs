@@ -11,7 +11,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{
-    Awaited, Plan, Signature, TablePlan, Tallies, Verdict, Verdicts, Version, WindowId,
+    Awaited, Plan, Signature, TablePlan, Tallies, Tally, Verdict, Verdicts, Version, WindowId,
 };
 use etg_stream::LogicalTime;
 
@@ -22,8 +22,11 @@ use self::history::{ANSWERS_COUNT_MILLIS, History};
 const SIGNATURES_MAX: usize = 16 << 10;
 const VERDICTS_MAX: usize = 4 << 10;
 /// So many verdicts that [lengthen a wait](Verdict::lengthens) are kept besides. Beyond that, some are merged into one
-/// [for the forgotten](Signature::of_forgotten), which makes all other ends of their kind wait as long, for a day.
+/// [for the forgotten](Signature::of_forgotten), which stands in for all other ends of their kind for a day. Excuses get the room
+/// that is left of this, since a trace waits for the hold if the plans lack its excuse.
 const LENGTHENING_MAX: usize = 8 << 10;
+const LENGTHENING_KINDS: [Awaited; 4] =
+    [Awaited::Consumer, Awaited::Behind, Awaited::FollowUp, Awaited::Callee];
 /// Changed verdicts go into a plan no more often than this.
 const PUBLISHING_MILLIS: u64 = 1_000;
 /// If they have only gained signatures that are seen, that takes longer by this for each verdict, up to a minute.
@@ -82,11 +85,17 @@ impl Learner {
     }
 
     pub fn add(&mut self, Tallies(tallies): Tallies, now: LogicalTime) {
-        let mut has_lengthened = false;
+        let (mut has_lengthened, mut of_forgotten) = (false, Tally::default());
         for (signature, tally) in tallies {
             let concerned = self.signatures.get(&signature.concerns());
-            let was_excused = concerned.and_then(|it| it.verdict).is_some_and(Verdict::excuses);
+            let was_excused = concerned.is_some_and(History::is_excused);
             let history = self.signatures.entry(signature).or_default();
+            if signature.awaited() == Awaited::Callee
+                && !history.verdict.is_some_and(|it| it.overrides_forgotten(Awaited::Callee))
+            {
+                of_forgotten.in_vain[0] += tally.in_vain[0];
+                of_forgotten.in_vain[1] += tally.in_vain[1];
+            }
             history.add(signature.awaited(), tally, now, self.wait_millis);
             let verdict = history.judge(signature.awaited(), now);
             let must_wait =
@@ -109,12 +118,14 @@ impl Learner {
             self.has_excused |= has_changed && verdict.is_some_and(Verdict::excuses);
             has_lengthened |= has_changed && history.lengthens(signature);
         }
-        if has_lengthened && self.lengthening().count() > LENGTHENING_MAX {
+        while has_lengthened && self.lengthening().count() > LENGTHENING_MAX {
             self.merge_lengthening();
         }
-        for signature in
-            [Awaited::Callee, Awaited::Consumer, Awaited::Behind].map(Signature::of_forgotten)
-        {
+        let forgotten_peers = self.signatures.get_mut(&Signature::of_forgotten(Awaited::Callee));
+        if let Some(history) = forgotten_peers.filter(|_| !self.is_put_off) {
+            self.has_changed |= history.add_waits_of_forgotten(of_forgotten, now);
+        }
+        for signature in LENGTHENING_KINDS.map(Signature::of_forgotten) {
             let is_over = |it: &History| now.since(it.seen_at) > ANSWERS_COUNT_MILLIS;
             if self.signatures.get(&signature).is_some_and(is_over) {
                 self.signatures.remove(&signature);
@@ -133,21 +144,31 @@ impl Learner {
         all.map(|(&it, history)| (history.seen_at, it))
     }
 
-    /// Merges an eighth of those, which were not met for longest, into the verdicts for the forgotten.
+    /// Merges an eighth of their room into the verdict for the forgotten. It takes those that were not met for longest, and only of
+    /// the kind that has the most, so that a crowd of peers makes no message wait.
     fn merge_lengthening(&mut self) {
-        let mut all = Vec::from_iter(self.lengthening().filter(|it| !it.1.is_of_forgotten()));
+        let of_kind = |awaited| {
+            let all = self.lengthening().filter(|it| !it.1.is_of_forgotten());
+            Vec::from_iter(all.filter(|it| it.1.awaited() == awaited))
+        };
+        let most = LENGTHENING_KINDS.map(of_kind).into_iter().max_by_key(Vec::len);
+        let mut all = most.expect("there are several kinds");
         all.sort_unstable();
         for (seen_at, signature) in all.into_iter().take(LENGTHENING_MAX / 8) {
             let verdict = self.signatures.remove(&signature).and_then(|it| it.verdict);
             let merged =
                 self.signatures.entry(Signature::of_forgotten(signature.awaited())).or_default();
-            merged.verdict =
-                merged.verdict.into_iter().chain(verdict).max_by_key(|it| it.answers());
+            merged.verdict = match signature.awaited() {
+                Awaited::Callee => merged.verdict.or(Some(Verdict::Usual)),
+                // Any span may be one of the forgotten, so every trace would wait for the hold.
+                Awaited::FollowUp => Some(Verdict::Lossy),
+                _ => merged.verdict.into_iter().chain(verdict).max_by_key(|it| it.answers()),
+            };
             merged.seen_at = merged.seen_at.max(seen_at);
         }
     }
 
-    /// So many signatures: first those whose verdict lengthens a wait, then those with another than seen, then any but
+    /// So many signatures: first those whose verdict lengthens a wait, then the excused, then those with another than seen, then any but
     /// local parents, then those of released traces, and then the most recently met. All are `wanted`.
     fn most_valuable(
         &self,
@@ -159,7 +180,8 @@ impl Learner {
         let value = |&(signature, it): &(Signature, History)| {
             let is_weighty = it.verdict.is_some_and(|it| it != Verdict::Seen);
             let is_local = signature.awaited() == Awaited::LocalParent;
-            (it.lengthens(signature), is_weighty, !is_local, it.was_released(), it.seen_at)
+            let rank = [it.lengthens(signature), it.is_excused(), is_weighty, !is_local];
+            (rank, it.was_released(), it.seen_at)
         };
         all.sort_by_key(|it| std::cmp::Reverse(value(it)));
         all.truncate(count);
@@ -192,7 +214,8 @@ impl Learner {
     }
 
     fn verdicts(&self) -> Verdicts {
-        let count = VERDICTS_MAX + self.lengthening().count();
+        let excuses = self.signatures.values().filter(|it| it.is_excused()).count();
+        let count = VERDICTS_MAX + LENGTHENING_MAX.min(self.lengthening().count() + excuses);
         let signatures = self.most_valuable(count, |it| it.verdict.is_some()).into_iter();
         signatures.filter_map(|(signature, it)| Some((signature, it.verdict?))).collect()
     }

@@ -1,4 +1,6 @@
-use etg_core::{Draw, Share, Tally};
+use std::ops::Range;
+
+use etg_core::{Draw, Share};
 
 use super::*;
 
@@ -348,4 +350,80 @@ fn a_span_does_not_become_usual_while_the_kept_traces_without_it_are_held() {
     peer.sample(30, 12, 0);
     assert_eq!(peer.come_late(), Some(Verdict::Slow));
     assert!((0..60).all(|_| peer.sample(4, 4, 0) == Some(Verdict::Slow)));
+}
+
+fn numbered(awaited: Awaited, number: usize) -> Signature {
+    Signature::new(awaited, [&number.to_le_bytes(), b""])
+}
+
+/// Ten failing and ten healthy traces, of which so many were `answered`, some of them late.
+fn ten_traces(answered: u32) -> Tally {
+    let (share, most) = (Share { traces: 10, answered }, (answered > 0).into());
+    Tally { released: share, sampled: share, most, was_late: answered > 0, ..Tally::default() }
+}
+
+fn teach(
+    learner: &mut Learner,
+    (awaited, numbers): (Awaited, Range<usize>),
+    tally: Tally,
+    at: u64,
+) {
+    learner.add(Tallies(numbers.map(|n| (numbered(awaited, n), tally)).collect()), LogicalTime(at));
+}
+
+/// Whether a trace that lacks the implied span of `signature` is marked.
+fn marks(verdicts: &Verdicts, signature: Signature) -> bool {
+    matches!(verdicts.for_waiting(signature), Some(Verdict::Usual | Verdict::Lossy))
+}
+
+#[test]
+fn no_crowd_ends_the_mark_for_a_usual_span() {
+    for awaited in [Awaited::Callee, Awaited::FollowUp] {
+        let (mut learner, count) = (Learner::default(), 2 * LENGTHENING_MAX);
+        let slow = Tally { sampled: Share { traces: 30, answered: 10 }, ..ten_traces(3) };
+        teach(&mut learner, (awaited, 0..10), ten_traces(10), 0);
+        teach(&mut learner, (awaited, 10..count), slow, 1);
+        teach(&mut learner, (Awaited::Parent, 0..count), ten_traces(10), 2);
+        // One comes back with a pod that loses its spans, and so seems merely slow.
+        teach(&mut learner, (awaited, 0..1), slow, 3);
+        let verdicts = learner.verdicts();
+        assert!(verdicts.as_slice().len() <= VERDICTS_MAX + LENGTHENING_MAX);
+        assert!((0..10).all(|n| marks(&verdicts, numbered(awaited, n))), "{awaited:?}");
+    }
+}
+
+#[test]
+fn calls_stop_waiting_for_forgotten_peers_once_that_is_in_vain() {
+    let (mut learner, count) = (Learner::default(), LENGTHENING_MAX + 1);
+    teach(&mut learner, (Awaited::Callee, 0..count), ten_traces(10), 0);
+    let stranger =
+        |learner: &Learner| learner.verdicts().for_waiting(numbered(Awaited::Callee, !0));
+    assert_eq!(stranger(&learner), Some(Verdict::Usual));
+    let lack = Tally { released: Share::of_one(0), in_vain: [1, 0], ..Tally::default() };
+    teach(&mut learner, (Awaited::Callee, count..count + 10), lack, 1);
+    assert_eq!(stranger(&learner), Some(Verdict::Lossy));
+    learner.add(Tallies::default(), LogicalTime(700_000));
+    assert_eq!(stranger(&learner), Some(Verdict::Usual));
+}
+
+#[test]
+fn a_crowd_of_peers_makes_no_message_wait_and_no_peer_a_proxy() {
+    let mut learner = Learner::default();
+    teach(&mut learner, (Awaited::Consumer, 0..1), Tally { most: 2, ..ten_traces(10) }, 0);
+    teach(&mut learner, (Awaited::Behind, 0..1), ten_traces(10), 0);
+    teach(&mut learner, (Awaited::Callee, 0..2 * LENGTHENING_MAX), ten_traces(10), 1);
+    let verdicts = learner.verdicts();
+    assert_eq!(verdicts.for_waiting(numbered(Awaited::Consumer, 1)), None);
+    assert!(!verdicts.is_proxy(numbered(Awaited::Callee, 1)));
+}
+
+#[test]
+fn a_crowd_of_endpoints_with_parents_takes_no_excuse_from_the_plans() {
+    let (mut learner, count) = (Learner::default(), 2 * VERDICTS_MAX);
+    teach(&mut learner, (Awaited::Parent, 0..count), ten_traces(0), 0);
+    teach(&mut learner, (Awaited::Parent, count..2 * count), ten_traces(10), 1);
+    let verdicts = learner.verdicts();
+    assert!(
+        (0..count).all(|n| verdicts.of(numbered(Awaited::Parent, n)).is_some_and(Verdict::excuses))
+    );
 }

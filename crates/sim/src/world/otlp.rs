@@ -162,8 +162,13 @@ impl Span {
     fn of_line(line: &str) -> Self {
         let (id, start_time, code) = parse(line);
         let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
-        let mut span =
-            Self { trace_id, name: translate(line, DIGITS, DIGIT_SYMBOLS), start_time, status, ..Self::default() };
+        let mut span = Self {
+            trace_id,
+            name: translate(line, DIGITS, DIGIT_SYMBOLS),
+            start_time,
+            status,
+            ..Self::default()
+        };
         if is_structured(line) {
             span.add_structure(line).expect("structured lines are well formed");
         }
