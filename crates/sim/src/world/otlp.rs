@@ -128,10 +128,18 @@ fn is_structured(line: &str) -> bool {
     line.contains("|kind=")
 }
 
-/// A structured `line` with each character of `from` replaced by that of `to`. Any other line stays as it is.
+/// If `line` is structured, replaces each character of `from` by that of `to` in the fields before its tags.
+///
+/// The first digit stays. The limit on exports then takes those fields for one ID, and all spans with the same tags for one kind of failure.
 fn translate(line: &str, from: &str, to: &str) -> String {
+    let Some(tags) = line.find("|kind=") else { return line.into() };
     let replace = |it: char| from.find(it).map_or(it, |place| to.as_bytes()[place].into());
-    if is_structured(line) { line.chars().map(replace).collect() } else { line.into() }
+    let fields = String::from_iter(line[1..tags].chars().map(replace));
+    [&line[..1], &fields, &line[tags..]].concat()
+}
+
+fn unique_name(line: &str) -> String {
+    translate(line, DIGITS, DIGIT_SYMBOLS)
 }
 
 /// The number of the resource of the span at this `place` in a record. A structured span has that of its
@@ -162,13 +170,8 @@ impl Span {
     fn of_line(line: &str) -> Self {
         let (id, start_time, code) = parse(line);
         let (trace_id, status) = (id.to_be_bytes().into(), Some(Status { code }));
-        let mut span = Self {
-            trace_id,
-            name: translate(line, DIGITS, DIGIT_SYMBOLS),
-            start_time,
-            status,
-            ..Self::default()
-        };
+        let mut span =
+            Self { trace_id, name: unique_name(line), start_time, status, ..Self::default() };
         if is_structured(line) {
             span.add_structure(line).expect("structured lines are well formed");
         }
