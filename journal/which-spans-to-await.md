@@ -92,6 +92,31 @@ It sent other libraries' spans to both programs, 16 failing traces of each shape
 
 While learning was put off, a slow span's verdict could still end. No verdict that shortens a wait is now adopted then.
 
+## A server without spans beside pods
+
+Calls to such an address are marked, which 436a3c48 did not do, as it had a verdict for each address. No rule can avoid that mark and keep the first promise.
+
+Take two histories in which one place calls pods that send spans, and one more address in their network that has sent none. In the first, that address is a server without spans. In the second it is a pod whose Collector has been stuck since its start, and delivers at a time *T*.
+Until *T*, the input is the same, with any mix of healthy and failing calls. So a trace that is released unmarked in the first is released partial and unmarked in the second, and *T* may be as late as any rule is patient.
+
+The same holds for a new peer with a name, which is excused all the same. The difference is the evidence: here the same call has just brought spans from other addresses, and new pods appear all day. The case LE2 sends both histories.
+
+A verdict for only those addresses that have lacked a span was considered, since it would not grow with the pods. But it would not know that an address had sent spans before, so it would also excuse an old pod once its Collector is stuck.
+
+## When there is no room
+
+The verdicts in a plan are capped, and each cap was read for what happens beyond it.
+
+| Beyond the cap | Before | Now |
+|---|---|---|
+| Usual follow-ups | They shared 4,096 places with all endpoints, and were dropped: partial and unmarked | They share the 8,192 with peers. If some are forgotten, any span without a child marks its trace |
+| The verdict for forgotten peers | It was that of the last one merged. If that was `Slow`, traces were partial and unmarked | It is `Usual` or `Lossy`. A peer that is learned again as `Slow` is marked too |
+| Calls to all other peers | They waited for the hold for a day | Their waits in vain add up, and ten end the wait |
+| Queues and proxies | A crowd of peers could push them out, and then all messages or timeouts waited | Only the most numerous kind is forgotten |
+| Excuses | They shared those 4,096 places, and their traces waited for the hold once dropped | They come before other endpoints, and get the room that peers leave |
+
+Lasting waits remain with over 4,096 to 12,288 excuses in use, or with thousands of queues with several groups, or of proxies. To end those, an unknown parent or consumer would have to go unawaited, which costs whole traces.
+
 ## Names with IDs
 
 Spans within a process go by their names without IDs. A first attempt at that was taken back, since 28 tests of the simulator failed with it, by waits and by marks.

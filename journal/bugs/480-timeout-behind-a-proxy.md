@@ -11,6 +11,7 @@ A broker can change the ID too. So a consumer without its parent counts as an an
 
 **Cost.** A peer can be taken for a proxy by chance, and its timeouts then wait for the hold for a day, unless it is named with `--silent-peer`.
 
-**Why that stays.** One server span without its parent, which began during a call, is also all that a real proxy shows if only one of its routes leads to a service with spans. The next timeout may be on that route. The two histories are the same until its span comes, so asking for more sightings would release that trace partial and unmarked. The case 480 in `lab/checks` is expected to fail.
+**Why that stays.** One server span without its parent, which began during a call, is also all that a real proxy shows if only one of its routes leads to a service with spans. The next timeout may be on that route. The two histories are the same until its span comes, so asking for more sightings would release that trace partial and unmarked. The case 480 in `lab/checks` is expected to fail. With `demand=whole` it sends the second history, and demands the whole trace. So this is in the limits.
+Releasing such a timeout at once with a mark would end the wait, but trade a whole trace for a prompt one.
 
 **Tests.** `cargo test -p etg-sim --test scripted proxies::`, `cargo test -p etg-hold --lib proxies`, and the seeds from 285000000000 on.

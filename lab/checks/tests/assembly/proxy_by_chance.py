@@ -1,5 +1,6 @@
 """`bank` never sends a span, and that is learned. Then one unrelated server span without its parent begins during a call to it.
-A later timeout of that call must not wait for the hold. The control lacks that span."""
+A later timeout of that call must not wait for the hold. The control lacks that span.
+With `demand=whole`, `bank` is a proxy after all, and the span behind that timeout comes 15 s later. The trace must have it."""
 
 import time
 
@@ -28,5 +29,12 @@ orphan = request([span(trace := new_trace(), 4, 3, kind=SERVER, start=time.time(
 sender.deliver(payment(trace, {"http.response.status_code": 500}) + (b"" if option("control", 0) else orphan))
 seconds_until_output(trace)
 sender.deliver(payment(trace := new_trace(), {"error.type": "timeout"}))
+if option("demand", "") == "whole" and not option("control", 0):
+    began = time.time() - 1
+    time.sleep(15)
+    sender.deliver(request([span(trace, 4, 3, kind=SERVER, start=began, seconds=16)], "stock"))
+    seconds_until_output(trace)
+    spans = len(up.output()[0][trace.hex()][0])
+    verdict(spans < 3, f"the timeout came out with {spans} of 3 spans")
 seconds = seconds_until_output(trace)
 verdict(seconds > 40, f"the timeout came out after {seconds:.0f} s")
