@@ -40,7 +40,9 @@ pub fn habits_are_learned(evidence: &Evidence) -> Result<(), String> {
         alike.find_map(|it| Some((it, it.traces.first()?, it.first_error()?)))
     };
     if let Some((history, trace, _)) = last(Habit::ParentIsFiltered) {
-        ensure(!trace.is_marked(Doubt::HoldExpired), || history.to_string())?;
+        // With a lookback that is shorter than a span, every trace may have lost its parent to that, and so excuses nothing.
+        let is_telling = history.spans.iter().all(|it| it.duration < evidence.most.lookback);
+        ensure(!is_telling || !trace.is_marked(Doubt::HoldExpired), || history.to_string())?;
     }
     if let Some((history, trace, error)) = last(Habit::AlwaysHandsOver) {
         // A store sees a late child only within the lookback, and waits for one only within the hold.
