@@ -412,6 +412,34 @@ fn leaks_that_exceed_the_limit_only_together_are_held_to_it_and_a_slow_job_loses
     }
 }
 
+/// Together they ask for ten times the limit for a minute. One leak alone may be ahead by 20 s.
+#[test]
+fn many_leaks_share_one_head_start() {
+    for leaks in [8, 100, 400] {
+        let (mut limit, mut passed) = (new_limit(), 0);
+        for _ in 0..150 {
+            limit.advance(WINDOW_MILLIS, 1_000.0, 1);
+            let (arrival, spans) = (Arrival::within(limit.1.clone()), 4_000 / leaks);
+            for leak in 0..leaks {
+                let id = u128::from(leak).to_be_bytes();
+                passed += spans * u64::from(limit.0.admit_late(id, true, spans, &arrival));
+            }
+        }
+        assert!((60_000..=105_000).contains(&passed), "{leaks} leaks: {passed} spans in 60 s");
+    }
+}
+
+/// A minute of the limit comes at once, as when the callees of all traces of a storm end.
+#[test]
+fn traces_with_a_few_late_spans_each_are_no_leaks_however_many_they_are() {
+    let mut limit = new_limit();
+    for _ in 0..3 {
+        limit.advance(WINDOW_MILLIS, 1_000.0, 1);
+        let arrival = Arrival::within(limit.1.clone());
+        assert!((0..2_000_u128).all(|id| limit.0.admit_late(id.to_be_bytes(), true, 10, &arrival)));
+    }
+}
+
 /// A shard's part is one to seven traces a second, and traces come at random. A few of them pass with a very low probability, so
 /// the sum of the weights settles only over hours.
 #[test]
