@@ -38,8 +38,8 @@ pub struct Loaded {
     /// The rules of the windows that have output it.
     error_rules: Vec<Rule>,
     weight: usize,
-    /// Whether a late span lacks its parent. That is looked for only if spans are left out, as the loaded ones show it otherwise.
-    has_late_orphan: bool,
+    /// Whether a late span lacks its parent or its callee. That is looked for only if spans are left out, as the loaded ones show it otherwise.
+    has_late_open_end: bool,
 }
 
 /// The sum of the late records beyond [`RECORDS_MAX`].
@@ -142,7 +142,7 @@ impl Loaded {
             && !marks.may_have_open_ends()
             && self.spans_left_out(format) > 0
         {
-            return Completeness { is_open_ended: Some(self.has_late_orphan), ..marks };
+            return Completeness { is_open_ended: Some(self.has_late_open_end), ..marks };
         }
         marks.with_open_ends(format, self.items(format), silent_peers.unwrap_or_default())
     }
@@ -390,10 +390,10 @@ impl Reader {
         let (mut allowance, mut is_full) = (Allowance::new(bytes_max), bytes_max == 0);
         let mut binary_text = BinaryText::within(bytes_max);
         let weight_kib: usize = records.iter().map(|it| it.pointer.weight_kib + 1).sum();
-        let may_have_late_orphan = weight_kib << 10 > bytes_max / 2
+        let may_have_late_open_end = weight_kib << 10 > bytes_max / 2
             && records.iter().any(|it| it.is_late())
             && records.iter().any(|it| it.source.silent_peers.is_some());
-        let mut parentage = Parentage::within(if may_have_late_orphan { bytes_max } else { 0 });
+        let mut parentage = Parentage::within(if may_have_late_open_end { bytes_max } else { 0 });
         for some in records.chunks_mut(PREFETCHED_MAX) {
             if some.len() > 1 && !is_full && self.backend.store.is_billed() {
                 self.prefetch(some.iter())?;
@@ -430,7 +430,7 @@ impl Reader {
             further,
             error_rules: error_rules.clone(),
             weight: allowance.weight,
-            has_late_orphan: is_full && parentage.has_late_orphan(),
+            has_late_open_end: is_full && parentage.has_late_open_end(),
         };
         Ok(Some(loaded).filter(|it| it.records.iter().any(|it| !it.is_late())))
     }

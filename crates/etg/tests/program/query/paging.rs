@@ -76,6 +76,23 @@ fn a_late_error_between_two_pages_neither_hides_nor_repeats_its_trace() {
 }
 
 #[test]
+fn a_list_that_goes_on_at_a_new_server_has_the_traces_that_have_moved() {
+    let world = World::new(1);
+    let (first, _up) = (Query::start(&world, "--index first"), world.up_live(FLAGS));
+    world.append(
+        0,
+        String::from_iter((1..=6).map(|n| span(&n.to_string(), n * 10_000, "pay", "error=1"))),
+    );
+    first.await_traces(6);
+    let next = text(&first.get("/api/etg/traces?limit=3")["next"]);
+    world.append(0, "1|90000|2|1f|9|db|late|h|error=1\n6|1|2|1f|9|db|late|h|error=1\n");
+    await_late_spans(&first, 2);
+    let second = Query::start(&world, "--index second");
+    await_late_spans(&second, 2);
+    assert!(pages(&[&second], "limit=1", &next) == ["3", "2", "1"], "it misses or repeats a trace");
+}
+
+#[test]
 fn the_page_looks_further_back_without_missing_a_trace_that_has_moved_up() {
     let world = World::new(1);
     let (query, _up) = (Query::start(&world, ""), world.up_live(FLAGS));
