@@ -25,6 +25,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
+use crate::absent_exporters::AbsentExporters;
 use crate::leftovers::Leftovers;
 use crate::overdraft::Overdraft;
 
@@ -54,6 +55,9 @@ pub struct Retention {
     /// See [`Self::sampled_age`].
     #[serde(default)]
     pub sampled_bytes: Option<u64>,
+    /// An exporter that holds retention back is forgotten once it has not run for this long.
+    #[serde(default)]
+    pub exporter_patience: Option<Duration>,
     /// How often to look.
     pub interval: Duration,
 }
@@ -106,6 +110,7 @@ pub struct Retainer {
     /// Notified while the disk leaves that log too little room to wait for the next regular pass.
     log_is_tight: Notify,
     overdraft: Overdraft,
+    absent_exporters: AbsentExporters,
     pub(crate) leftovers: Leftovers,
     warnings: Throttle,
 }
@@ -123,6 +128,7 @@ impl Retainer {
             log,
             log_is_tight,
             overdraft: Overdraft::new(),
+            absent_exporters: AbsentExporters::default(),
             leftovers: Leftovers::new(),
             warnings: Throttle::new(1, Duration::from_secs(60)),
         }
@@ -230,6 +236,10 @@ impl Retainer {
         }
         let outflow =
             self.overdraft.judge(store, held_up, |disk| self.can_pass_traces_on(disk)).await?;
+        if let Some(patience) = self.retention.exporter_patience {
+            let times = (patience, self.retention.interval + PASS_MAX);
+            self.absent_exporters.retire(store, self.holders(), times).await?;
+        }
         let swept = *self.swept.lock().unwrap();
         if swept != low_watermark {
             let deleted = store.sweep_keeping(records_from.errors, swept).await?;

@@ -299,10 +299,10 @@ impl Observer {
             }
         }
         if status.verdict.condition == Condition::Done
-            && let Ok(Ok(reports)) = timeout(STORE_TIMEOUT, self.store.reader_reports()).await
+            && let Ok(Ok(exporters)) =
+                timeout(STORE_TIMEOUT, readers::unfinished_exporters(&self.store)).await
         {
-            status.readers =
-                readers::unfinished_exporters(reports, self.store.reader_report_interval());
+            status.readers = exporters;
             status.warnings.extend(status.readers.iter().filter_map(ReaderStatus::warning));
             if let Some(verdict) = readers::verdict(&status.readers) {
                 status.verdict = verdict;

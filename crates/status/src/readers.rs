@@ -4,7 +4,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_store::{ExporterName, ReaderHealth, ReaderKind, ReaderReport};
+use etg_core::WindowId;
+use etg_store::{ExporterName, Pin, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
 use tokio::time::Instant;
 
 use crate::snapshot::{Condition, ReaderState, ReaderStatus, Verdict};
@@ -132,15 +133,25 @@ impl ReaderStatus {
     }
 }
 
-/// The exporters of a finished store, as they have last reported. One that has sent everything has deleted its report.
-pub fn unfinished_exporters(
-    mut reports: Vec<ReaderReport>,
-    interval: Duration,
-) -> Vec<ReaderStatus> {
-    reports.retain(|report| report.kind == ReaderKind::Exporter);
-    let mut readers = Readers::default();
-    readers.update(reports, Instant::now());
-    readers.statuses(interval)
+/// The exporters that have yet to send some of a finished `store`. No leader times their reports there, so the reports' ages do.
+/// One that has sent everything has deleted its report, but so has one that was stopped, and only its checkpoint tells them apart.
+pub async fn unfinished_exporters(store: &Store) -> Result<Vec<ReaderStatus>, StoreError> {
+    let (mut readers, now) = (Readers::default(), Instant::now());
+    let interval = store.reader_report_interval();
+    for report in store.reader_reports().await? {
+        if report.kind == ReaderKind::Exporter
+            && let Some(age) = store.reader_report_age(&report.name).await?
+        {
+            readers.reports.insert(report.name.clone(), (report, now, age));
+        }
+    }
+    let end = store.latest_window().await?.map_or(WindowId(0), WindowId::next);
+    for Pin { exporter, window } in store.pins().await? {
+        if !readers.reports.contains_key(&exporter.to_string()) && window < end {
+            readers.unreported.insert(exporter.to_string(), (now, interval * MISSED_REPORTS_MAX));
+        }
+    }
+    Ok(readers.statuses(interval))
 }
 
 /// A sentence about the damage that a command has reported under this `name`.

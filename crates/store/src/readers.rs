@@ -1,7 +1,7 @@
 //! What exporters and the page's index report about themselves, so that `etg status` can tell whether
 //! traces reach them. Each keeps replacing one object under `readers/`. No output depends on these.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use etg_core::Version;
 use futures::future::try_join_all;
@@ -86,6 +86,17 @@ impl Store {
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
+    /// The report of one `reader`.
+    pub async fn reader_report(&self, reader: &str) -> Result<Option<ReaderReport>, StoreError> {
+        self.get_if_intact(&report_name(reader)).await
+    }
+
+    /// How long ago a `reader` has last reported, by this machine's clock and the store's. A leader needs no clocks for that.
+    pub async fn reader_report_age(&self, reader: &str) -> Result<Option<Duration>, StoreError> {
+        let written_at = self.head(&report_name(reader)).await?.map(|it| it.last_modified);
+        Ok(written_at.map(|it| SystemTime::from(it).elapsed().unwrap_or_default()))
+    }
+
     /// Replaces a reader's report.
     pub async fn write_reader_report(&self, report: &ReaderReport) -> Result<(), StoreError> {
         self.replace(&report_name(&report.name), &Envelope::of_json(report)).await
@@ -113,7 +124,7 @@ impl Store {
 
     /// The last [report of damage](Self::report_damage), unless it is forgotten.
     pub async fn reported_damage(&self) -> Result<Option<ReaderReport>, StoreError> {
-        self.get_if_intact(&report_name(COMMAND)).await
+        self.reader_report(COMMAND).await
     }
 
     /// Deletes that report, once the damage is dealt with.

@@ -25,6 +25,10 @@ pub struct RetentionFlags {
     /// [default: as --retain-size]
     #[arg(long, value_name = "SIZE", value_parser = bytes)]
     retain_sampled_size: Option<u64>,
+    /// Let retention pass an exporter that has held it back for this long without running. That exporter loses traces
+    /// [default: wait for ever]
+    #[arg(long, value_name = "TIME", value_parser = age)]
+    forget_exporters_after: Option<Duration>,
 }
 
 /// Parses an age. Zero is rejected, because a user might mean "no limit" by it.
@@ -51,6 +55,7 @@ impl RetentionFlags {
             bytes: self.retain_size,
             sampled_age: self.retain_sampled,
             sampled_bytes: self.retain_sampled_size.or(self.retain_size),
+            exporter_patience: self.forget_exporters_after,
             interval: by_age.chain(by_size).fold(INTERVAL_MAX, Duration::min).max(INTERVAL_MIN),
         }
     }
@@ -65,6 +70,7 @@ impl RetentionFlags {
         let classes = [
             ("retain", self.retain, self.retain_size),
             ("retain-sampled", self.retain_sampled, self.retain_sampled_size),
+            ("forget-exporters-after", self.forget_exporters_after, None),
         ];
         let words = classes.into_iter().flat_map(|(flag, age, size)| {
             [

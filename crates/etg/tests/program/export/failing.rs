@@ -359,6 +359,21 @@ fn an_exporter_that_fails_on_a_finished_store_is_named_until_it_has_sent_that() 
 }
 
 #[test]
+fn an_exporter_of_a_finished_store_is_missed_however_it_was_stopped() {
+    for signal in [Signal::KILL, Signal::TERM] {
+        let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Silence));
+        let mut exporter = export(&world, &receiver, "grpc", "--timeout 1h");
+        exporter.runs_until("its report", || world.path("store/readers/otlp-grpc").exists());
+        exporter.signal(signal);
+        exporter.exits();
+        let status = world.await_status("its absence", |it| it["readers"][0]["state"] == "absent");
+        assert!(sentence(&status).contains("`etg status --forget otlp-grpc`"));
+        world.etg("status --store store --forget otlp-grpc").succeeds();
+        world.await_condition("done");
+    }
+}
+
+#[test]
 fn a_rejection_fails_later_runs_too() {
     let (world, receiver) = (finished_world(), Receiver::start(|_, _| Answer::Partial));
     export(&world, &receiver, "http", "").fails();

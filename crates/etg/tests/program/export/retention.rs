@@ -188,6 +188,37 @@ fn a_share_reports_no_loss_of_windows_that_had_no_trace() {
 }
 
 #[test]
+fn an_exporter_is_forgotten_in_time_only_if_it_does_not_run() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Unavailable));
+    let mut run = ShortLived::start(&world, "--forget-exporters-after 1s");
+    let exporter = export(&world, &receiver, "http", "");
+    run.await_overdraft("otlp-http");
+    let (parts, began) = (world.stored("part"), std::time::Instant::now());
+    run.add_traces_until("longer than that", || began.elapsed().as_secs() >= 7);
+    assert!(parts.last().unwrap().exists(), "its backend is down, but it runs");
+    drop(exporter);
+    run.outlive_all_parts();
+    assert!(run.up.stderr().contains("otlp-http has not run for longer than"));
+}
+
+#[test]
+fn a_share_counts_exactly_what_retention_has_deleted_of_it() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut run = ShortLived::start(&world, "");
+    let mut exporter = export(&world, &receiver, "http", "--shares 2");
+    let has_begun = |share| world.path(format!("store/exports/http/share-{share}")).exists();
+    exporter.runs_until("both shares", || has_begun(2) && has_begun(3));
+    drop(exporter);
+    world.etg("export release --store store otlp-http").succeeds();
+    run.outlive_all_parts();
+    world.end_streams();
+    run.up.succeeds();
+    let log = export(&world, &receiver, "http", "").succeeds().stderr();
+    let (logged, lost) = (sum_before(&log, " traces are lost"), run.missing_at(&receiver));
+    assert!(logged == lost, "the shares give only an upper bound of the {lost} lost traces");
+}
+
+#[test]
 fn retention_waits_for_a_kafka_exporter_that_has_never_reached_its_brokers() {
     let world = World::new(1);
     let mut run = ShortLived::start(&world, "");
