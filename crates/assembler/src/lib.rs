@@ -18,6 +18,7 @@ mod seen;
 mod sorter;
 mod stages;
 mod table;
+mod tenants;
 mod times;
 mod triggers;
 mod waiting_replies;

@@ -11,14 +11,14 @@ mod sampling;
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan};
+use etg_core::{BlockEntry, DecodeError, Doubt, Doubts, Evidence, Plan, Tenant, TraceNotes};
 use etg_index::{EntryHash, EntryKind, FingerprintSet};
 use etg_lsm::Arena;
 use etg_rpc::Watchdog;
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::{Facts, write_item};
 use etg_span::{Fingerprint, Format, TraceId};
-use etg_store::{Context, PartWriter};
+use etg_store::{Context, PartWriter, Section};
 use etg_stream::Positions;
 use etg_synopsis::Analyser;
 use xxhash_rust::xxh3::xxh3_64;
@@ -30,6 +30,7 @@ use super::large_contexts::{self, GIANT_SPAN_BYTES_MIN, Shortener};
 use super::pull::Puller;
 use super::seen::SeenHashes;
 use super::sorter::{Record, SortKey, Sorter, SpillError};
+use super::tenants::{Choice, Rank, Tenants};
 use super::yield_now_and_then;
 
 /// The sorters of one part.
@@ -83,7 +84,7 @@ impl<'store> PartMaker<'_, 'store> {
         let analyser = analysis.policies.as_ref().map(|_| Analyser::of(analysis)).transpose()?;
         let policies = analyser.as_ref().and_then(|it| it.policies());
         let mut judge = policies.map(|it| Judge::new(it, plan, self.format));
-        let (arena, undecodable) = self.pull(&wanted, judge.as_mut()).await?;
+        let (arena, undecodable) = self.pull(&wanted, Section::Traces, judge.as_mut()).await?;
         self.write_sorted(&arena, &undecodable, judge.as_mut()).await?;
         drop((wanted, arena));
         judge.iter().for_each(|it| self.part.add_counts(it.counts()));
@@ -176,7 +177,7 @@ impl<'store> PartMaker<'_, 'store> {
     ) -> Result<(), CallError> {
         let (mut sorted, mut steps) = (self.sorters.spans.sorted().await?, 0);
         let (mut trace, mut evidence, mut is_open) = (None, Evidence::NONE, false);
-        let mut copies = Copies::default();
+        let (mut copies, mut tenant) = (Copies::default(), Choice::default());
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         while let Some((key, item)) = sorted.next_owning_giants()? {
             if trace != Some(key.trace_id()) {
@@ -184,10 +185,12 @@ impl<'store> PartMaker<'_, 'store> {
                     self.part.end_trace();
                 }
                 (trace, evidence, is_open) = (Some(key.trace_id()), Evidence::NONE, false);
+                tenant = Choice::default();
             }
             yield_now_and_then(&mut steps).await;
             if key.record == Record::Evidence {
                 evidence |= key.evidence();
+                add_candidate(&mut tenant, &item);
                 continue;
             } else if !is_open && evidence.is_output() {
                 let is_marked =
@@ -196,11 +199,13 @@ impl<'store> PartMaker<'_, 'store> {
                     key.trace_id(),
                     Doubts::default().with(Doubt::UndecodableSpan, is_marked),
                 );
+                let (id, mut notes) = (key.trace_id(), TraceNotes::default());
                 if let Some(judge) = &mut judge {
-                    let id = key.trace_id();
-                    let notes = judge.verdict(id, &facts.of(id)?.evidence);
-                    self.part.set_trace_notes(id, &judge.for_error(id, notes));
+                    let verdict = judge.verdict(id, &facts.of(id)?.evidence);
+                    notes = judge.for_error(id, verdict);
                 }
+                notes.tenant = std::mem::take(&mut tenant).tenant();
+                self.part.set_trace_notes(id, &notes);
                 is_open = true;
                 copies = Copies::default();
             }
@@ -239,6 +244,13 @@ fn parse_apart(item: &[u8]) -> Option<([&[u8]; 3], &[u8])> {
     let size = |level: usize| u32::from_le_bytes(sizes.as_chunks().0[level]) as usize;
     let [a, b, c] = [0, 1, 2].map(|level| rest.split_off(..size(level)));
     Some(([a?, b?, c?], rest))
+}
+
+/// Adds the span that a record of evidence stands for to the `choice` of its trace's tenant, if the record has such an `item`.
+fn add_candidate(choice: &mut Choice, item: &[u8]) {
+    if let Ok((rank, tenant)) = postcard::from_bytes::<(Rank, Tenant)>(item) {
+        choice.add(rank, &tenant);
+    }
 }
 
 /// Recognises the copies among the sorted OTLP spans of one trace. They have the same start time, so only the spans with
@@ -299,6 +311,9 @@ struct SpanSink<'a> {
     shortener: Shortener,
     /// The traces that have a span which cannot be decoded.
     undecodable: BTreeSet<Fingerprint>,
+    tenants: Option<Tenants>,
+    /// Whether the traces have errors, so that no healthy span names a tenant.
+    has_errors: bool,
 }
 
 impl SpanSink<'_> {
@@ -320,6 +335,16 @@ impl SpanSink<'_> {
         let evidence = Evidence::of_span(self.plan, pulled.target.slice.block.stream, position);
         if evidence != Evidence::NONE {
             self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
+        }
+        if let Some(tenants) = &mut self.tenants
+            && let Some(rank) =
+                tenants.rank(pulled.span, (pulled.target.slice.block.stream, position))
+            && !(rank.is_healthy && self.has_errors)
+        {
+            let context = self.shortener.shorten(pulled.context, &mut self.arena);
+            let tenant = tenants.of_resource(context.map_err(SpillError::from)?[1], &self.arena)?;
+            let candidate = postcard::to_stdvec(&(rank, tenant)).expect("it is plain data");
+            self.sorter.push(SortKey::of_evidence(id, Evidence::NONE), &candidate).await?;
         }
         let key = SortKey::of_span(id, start_time, pulled.target.slice.block.stream, position);
         match self.format {

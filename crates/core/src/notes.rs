@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::WindowId;
+use crate::{Tenant, WindowId};
 
 /// Plain facts about a trace that its spans do not show. Unlike a [`Doubt`](crate::Doubt), none is a warning.
 ///
@@ -31,12 +31,20 @@ pub struct TraceNotes {
     /// It is an error trace that was output as a sampled trace before it failed, with some of these spans.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub supersedes: bool,
-    /// If that sampled trace was exported: its window, or an earlier one. The part marks the spans that it had.
+    /// If that sampled trace was exported: its window, or an earlier one. The part marks the spans that it had. The late
+    /// records of the error trace have this note too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub exported_in: Option<WindowId>,
-    /// What exporters do with it. This is the only note that a late record has.
+    /// What exporters do with it. A late record has this note and those below it.
     #[serde(skip_serializing_if = "Export::is_plain")]
     pub export: Export,
+    /// Whose trace it is. That is settled when the trace is first output.
+    #[serde(skip_serializing_if = "Tenant::is_none")]
+    pub tenant: Tenant,
+    /// For a late record, or a trace that supersedes a sampled one: an earlier window that has output spans of the trace.
+    /// An exporter with a condition looks up what it has done there.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub output_in: Option<WindowId>,
 }
 
 /// What exporters do with a trace and its late records.

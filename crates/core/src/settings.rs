@@ -112,6 +112,9 @@ pub struct Settings {
     /// The sampling policies and the span metrics.
     #[serde(default, skip_serializing_if = "Analysis::is_off")]
     pub analysis: Analysis,
+    /// The resource attribute that names a trace's [tenant](crate::Tenant). Without one, all traces have the tenant `none`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenant_attribute: Option<String>,
 }
 
 impl Settings {
@@ -125,6 +128,7 @@ impl Settings {
             hold: None,
             senders: SenderModel::default(),
             analysis: Analysis::default(),
+            tenant_attribute: None,
         }
     }
 

@@ -7,7 +7,7 @@
 //! 4. [`Policies::verdict`] says from a trace's evidence which policies keep it, and with which [`Threshold`].
 //!    Rate limits need the [`Shares`] that follow from the [`Demand`] of the trace's window.
 //!
-//! An [`ExportLimit`] then chooses among the kept traces, for a backend that cannot take them all.
+//! An [`ExportLimit`] then chooses among the kept traces, for a backend that cannot take them all. [`TenantLimits`] has one for each tenant.
 //!
 //! Nothing here reads a clock, so a window that is made twice has the same verdicts.
 //!
@@ -36,16 +36,18 @@ mod purpose;
 mod rate_limits;
 mod rendering;
 mod scanner;
+mod tenant_attribute;
 mod trigger;
 mod verdict;
 
 pub use self::budget::{Arrival, Terms};
 pub use self::dialect::Dialect;
 pub use self::evidence::Evidence;
-pub use self::export_limit::{ExportLimit, Failure, FailureKind};
+pub use self::export_limit::{ExportLimit, Failure, FailureKind, TenantLimits};
 pub use self::limit::{Demand, Shares};
 pub use self::parse::{Note, Parsed, Refusal, parse, without_dialect};
 pub use self::policies::{Policies, Policy};
 pub use self::rate_limits::{LimitSet, RateLimits};
 pub use self::scanner::{Context, Scanner};
+pub use self::tenant_attribute::resource_text;
 pub use self::verdict::{Threshold, Trial, Verdict};

@@ -13,7 +13,7 @@ mod times;
 mod traces;
 
 pub use self::analyser::{Analyser, rules};
-pub use self::span_scanner::SpanScanner;
+pub use self::span_scanner::{SpanScanner, resource_text};
 pub use self::synopsis::Synopsis;
 pub use self::times::{SHORT_KEY_BYTES, TimesWriter, read_times, short_key};
 pub use self::traces::{TimeRange, TraceSynopsis};

@@ -51,3 +51,12 @@ impl<'a> SpanScanner<'a> {
         Scanner::within(self.policies, &self.context).span(span?)
     }
 }
+
+/// The value of the attribute `key` among the other fields of a `resource` in this `format`. See [`etg_policy::resource_text`].
+pub fn resource_text(format: Format, resource: &[u8], key: &str) -> Option<Vec<u8>> {
+    if format != Format::OtlpJson {
+        return etg_policy::resource_text(resource, key);
+    }
+    let request = from_json([&[], resource, &[]], b"{}");
+    etg_policy::resource_text(etg_span::otlp::Level::Request.children(&request).next()?, key)
+}

@@ -12,6 +12,8 @@ use etg_span::{Shard, TraceId, TraceKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::routing::Routing;
+
 /// The indexes of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum IndexKind {
@@ -40,11 +42,13 @@ pub enum IndexKind {
     ExportBudget,
     /// The times of all traces in the lookback, while a duration is a trigger. They are in no part, and their keys mean nothing.
     Times,
+    /// As [`Self::ExportBudget`], for each tenant. It takes the place of that while the store has a tenant attribute.
+    TenantBudgets,
 }
 
 impl IndexKind {
     /// Those whose files are merged. Saved rows are large and short-lived, so theirs are not.
-    pub const MERGED: [Self; 11] = [
+    pub const MERGED: [Self; 12] = [
         Self::Postings,
         Self::Records,
         Self::LateSpans,
@@ -56,6 +60,7 @@ impl IndexKind {
         Self::RateBudgets,
         Self::ExportBudget,
         Self::Times,
+        Self::TenantBudgets,
     ];
 
     /// Whether it has the state of a limit, and nothing about any one trace.
@@ -67,6 +72,7 @@ impl IndexKind {
                 | Self::ExportClaims
                 | Self::RateBudgets
                 | Self::ExportBudget
+                | Self::TenantBudgets
         )
     }
 
@@ -206,6 +212,8 @@ enum Event {
     Extended { hashes: Vec<[u8; 8]> },
     /// As [`Self::Dropped`], but a further span makes a row again if it adds to this evidence, which the assembler encodes.
     Weighed { evidence: Vec<u8> },
+    /// Where its late records go, unless the record of its release says all. This goes with each release and renewal. Since version 15.
+    Routed(Routing),
 }
 
 /// Which rate limits have left a trace out.
@@ -320,6 +328,11 @@ impl Record {
         (!export.is_plain()).then(|| Self::new(id, window, Event::Exported(export)))
     }
 
+    /// The late records of the trace have this `routing`. The usual case needs no record.
+    pub fn routed(id: TraceId, window: WindowId, routing: Routing) -> Option<Self> {
+        (routing != Routing::default()).then(|| Self::new(id, window, Event::Routed(routing)))
+    }
+
     /// A snapshot of the trace with so many `spans` was stored.
     pub fn shown(id: TraceId, window: WindowId, spans: u32) -> Self {
         Self::new(id, window, Event::Shown { spans })
@@ -379,6 +392,8 @@ pub struct Past {
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
     pub export: Export,
+    /// Where its late records go.
+    pub routing: Routing,
     /// Whose records these are.
     pub class: Class,
 }
@@ -388,7 +403,8 @@ impl Past {
     pub fn heap_bytes(&self) -> usize {
         let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
         let weighed = self.weighed.as_deref().map(|it| size_of_val(it) + it.1.len());
-        lacks.chain(self.refusal.as_deref().map(size_of_val)).chain(weighed).sum()
+        let others = self.refusal.as_deref().map(size_of_val).into_iter().chain(weighed);
+        lacks.chain(others).sum::<usize>() + self.routing.tenant.heap_bytes()
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -421,6 +437,7 @@ impl Past {
                 }
                 self.active_in = self.active_in.max(window);
                 self.released_in = self.released_in.max(has_all_of);
+                self.routing.output_in = self.routing.output_in.max(window);
             }
             Event::Renewed { released_in } => {
                 self.active_in = self.active_in.max(window);
@@ -436,6 +453,7 @@ impl Past {
             }
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
+            Event::Routed(routing) => self.routing.add(routing),
             Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
             Event::Undecided => {
                 self.dropped_in = self.dropped_in.max(window);

@@ -1,10 +1,10 @@
-//! Applies the store's [limit on exports](ExportLimit) to the traces that a window releases.
+//! Applies the store's [limit on exports](TenantLimits) to the traces that a window releases.
 //!
 //! The table decides this, and no exporter, because a trace's late records must share its fate. Each window that uses the
 //! limit records its state, so a table that is rebuilt goes on with the same.
 
-use etg_core::{Export, Plan};
-use etg_policy::{Arrival, ExportLimit, Failure, FailureKind, Threshold};
+use etg_core::{Export, Plan, Tenant};
+use etg_policy::{Arrival, Failure, FailureKind, TenantLimits, Threshold};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::json::{Reader, Value};
 use etg_span::otlp::{Facts, SpanFields};
@@ -20,7 +20,7 @@ use crate::large_contexts;
 
 /// The limit during one window.
 pub struct Limiter {
-    limit: ExportLimit,
+    limits: TenantLimits,
     format: Format,
     rules: Rules,
     /// The key of the last trace that has changed the limit.
@@ -54,31 +54,33 @@ impl Limiter {
     /// Decides on a trace that the policies have kept with this `threshold`.
     pub fn admit(
         &mut self,
-        (key, id): (TraceKey, TraceId),
+        (key, id, tenant): (TraceKey, TraceId, &Tenant),
         failure: Option<Failure>,
         (spans, arrival): (u64, &Arrival),
         threshold: u64,
     ) -> Export {
         self.last_key = Some(key);
-        let admitted = self.limit.admit(id.to_otlp(), failure.map(|it| it.kind), spans, arrival);
+        let limit = self.limits.of_tenant(tenant.name(), spans, arrival);
+        let admitted = limit.admit(id.to_otlp(), failure.map(|it| it.kind), spans, arrival);
         admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
     }
 
     /// Charges the `spans` of an error trace with this `key`, which was exported as a sampled trace.
-    pub fn spend(&mut self, key: TraceKey, spans: u64, arrival: &Arrival) {
+    pub fn spend(&mut self, (key, tenant): (TraceKey, &Tenant), spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
-        self.limit.spend(spans, arrival);
+        self.limits.of_tenant(tenant.name(), spans, arrival).spend(spans, arrival);
     }
 
     /// Whether so many late `spans` of the exported trace of `row` are exported too.
     pub fn admit_late(
         &mut self,
-        (key, row): (TraceKey, &Row),
+        (key, row, tenant): (TraceKey, &Row, &Tenant),
         spans: u64,
         arrival: &Arrival,
     ) -> bool {
         self.last_key = Some(key);
-        self.limit.admit_late(row.id.to_otlp(), row.class() == Class::Error, spans, arrival)
+        let limit = self.limits.of_tenant(tenant.name(), spans, arrival);
+        limit.admit_late(row.id.to_otlp(), row.class() == Class::Error, spans, arrival)
     }
 }
 
@@ -87,13 +89,20 @@ impl<'a> Table<'a> {
     pub(super) async fn limiter(&mut self, plan: &Plan) -> Result<Option<Limiter>, CallError> {
         let Some(per_second) = plan.settings.analysis.export_limit else { return Ok(None) };
 
-        let (known, windows) = (self.states.export_limit.take(), limits_from(plan)..plan.window);
-        let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
-        let mut limit = self.states.export_limit.insert(recorded).2.clone();
-        limit.begin_window(per_second as f64, terms_of(plan));
+        let windows = limits_from(plan)..plan.window;
+        let mut limits = if plan.settings.tenant_attribute.is_some() {
+            let known = self.states.tenant_limits.take();
+            let recorded = self.state_from(known, IndexKind::TenantBudgets, windows).await?;
+            self.states.tenant_limits.insert(recorded).2.clone()
+        } else {
+            let known = self.states.export_limit.take();
+            let recorded = self.state_from(known, IndexKind::ExportBudget, windows).await?;
+            TenantLimits::undivided(self.states.export_limit.insert(recorded).2.clone())
+        };
+        limits.begin_window(per_second as f64, terms_of(plan), Tenant::COUNT_MAX);
 
         let (format, rules) = (self.assembler.manifest.input, plan.rules());
-        Ok(Some(Limiter { limit, format, rules, last_key: None }))
+        Ok(Some(Limiter { limits, format, rules, last_key: None }))
     }
 
     /// Records what the window of `plan` has left of the limit, if it has used any.
@@ -103,11 +112,20 @@ impl<'a> Table<'a> {
         limiter: Option<Limiter>,
         part: &mut PartWriter<'a>,
     ) -> Result<(), CallError> {
-        let Some(Limiter { mut limit, last_key: Some(key), .. }) = limiter else { return Ok(()) };
+        let Some(Limiter { mut limits, last_key: Some(key), .. }) = limiter else { return Ok(()) };
 
-        limit.end_window();
-        let index = (IndexKind::ExportBudget, key);
-        self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+        limits.end_window();
+        match limits.into_undivided() {
+            Ok(limit) => {
+                let index = (IndexKind::ExportBudget, key);
+                self.states.export_limit = Some(self.record_state(plan, index, limit, part).await?);
+            }
+            Err(limits) => {
+                let index = (IndexKind::TenantBudgets, key);
+                let recorded = self.record_state(plan, index, *limits, part).await?;
+                self.states.tenant_limits = Some(recorded);
+            }
+        }
         Ok(())
     }
 }

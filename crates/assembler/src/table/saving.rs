@@ -355,7 +355,8 @@ fn kept_from(checkpoint: &TableCheckpoint, kind: IndexKind) -> WindowId {
         | IndexKind::ExportLimit
         | IndexKind::ExportClaims
         | IndexKind::RateBudgets
-        | IndexKind::ExportBudget => checkpoint.records_from,
+        | IndexKind::ExportBudget
+        | IndexKind::TenantBudgets => checkpoint.records_from,
         IndexKind::SampledRecords => checkpoint.sampled_records_from,
         IndexKind::Rows | IndexKind::Triggers | IndexKind::Demand => checkpoint.rows_from,
     }

@@ -15,11 +15,12 @@ use etg_store::Section;
 use etg_stream::{Position, StreamId};
 
 use super::facts::{Facts, SortedFacts};
-use super::{Copies, Errors, PartMaker, SpanSink, write_sorted_item};
+use super::{Copies, Errors, PartMaker, SpanSink, add_candidate, write_sorted_item};
 use crate::fetch::{Reply, Sink};
 use crate::judging::Judge;
 use crate::large_contexts::Shortener;
 use crate::sorter::{Record, SortKey, Sorter};
+use crate::tenants::{Choice, Tenants};
 use crate::triggers::{TriggerSearch, TriggerSink};
 use crate::yield_now_and_then;
 
@@ -77,17 +78,20 @@ impl Sink<()> for JudgingSink<'_, '_> {
 }
 
 impl PartMaker<'_, '_> {
-    /// Sorts the `wanted` spans, and their facts if there is a `judge`. Returns their large contexts, and the traces with an
+    /// Sorts the `wanted` spans for a `section`, and their facts if there is a `judge`. Returns their large contexts, and the traces with an
     /// undecodable span.
     pub(super) async fn pull(
         &mut self,
         wanted: &FingerprintSet,
+        section: Section,
         judge: Option<&mut Judge<'_>>,
     ) -> Result<(Arena, BTreeSet<Fingerprint>), CallError> {
         let (plan, format, sorter) = (self.puller.plan, self.format, &mut self.sorters.spans);
         let (arena, shortener) = (Arena::new(self.puller.limits.set_bytes), Shortener::new(format));
         let undecodable = BTreeSet::new();
-        let mut spans = SpanSink { plan, format, sorter, arena, shortener, undecodable };
+        let (tenants, has_errors) = (Tenants::new(format, plan), section == Section::Traces);
+        let mut spans =
+            SpanSink { plan, format, sorter, arena, shortener, undecodable, tenants, has_errors };
         if let Some(judge) = judge {
             let mut sink = JudgingSink { spans, facts: &mut self.sorters.errors, judge };
             self.puller.pull(wanted, &mut sink).await?;
@@ -103,10 +107,12 @@ impl PartMaker<'_, '_> {
         let (plan, shard, format) = (self.puller.plan, self.puller.shard, self.format);
         let wanted = self.find_triggered().await?;
         self.sort_errors(Errors::All, |fingerprint| wanted.may_contain(fingerprint)).await?;
-        let (arena, undecodable) = self.pull(&wanted, Some(&mut judge)).await?;
+        let (arena, undecodable) = self.pull(&wanted, Section::Sampled, Some(&mut judge)).await?;
         let mut spans = self.sorters.spans.sorted().await?;
         let mut facts = SortedFacts::new(self.sorters.errors.sorted().await?);
         let (mut trace, mut is_open, mut copies, mut steps) = (None, false, Copies::default(), 0);
+        // The notes of a trace wait for its first span, as the candidates for its tenant come before that.
+        let mut unwritten = None;
         self.part.select(Section::Sampled);
         while let Some((key, item)) = spans.next_owning_giants()? {
             let id = key.trace_id();
@@ -129,9 +135,15 @@ impl PartMaker<'_, '_> {
                     Doubts::default()
                         .with(Doubt::UndecodableSpan, undecodable.contains(&id.fingerprint())),
                 );
-                self.part.set_trace_notes(id, &notes);
+                unwritten = Some((notes, Choice::default()));
             }
-            if is_open && key.record == Record::Span && copies.is_first(key.start_time(), &item)? {
+            if key.record == Record::Evidence {
+                unwritten.iter_mut().for_each(|(_, tenant)| add_candidate(tenant, &item));
+            } else if is_open && copies.is_first(key.start_time(), &item)? {
+                if let Some((notes, tenant)) = unwritten.take() {
+                    self.part.set_trace_notes(id, &TraceNotes { tenant: tenant.tenant(), ..notes });
+                }
+                self.part.note_start(key.start_time());
                 let watchdog = &self.puller.plans.watchdog;
                 write_sorted_item(format, &mut self.part, watchdog, &arena, item).await?;
             }

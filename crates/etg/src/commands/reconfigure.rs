@@ -174,7 +174,10 @@ async fn request(
                  are in the streams but not output yet; a store with --reach-time has no such limit"
             );
         }
-        let (old, new) = (bounds::all_flags(current), bounds::all_flags(&settings));
+        let (old, new) = (
+            bounds::all_flags_beside(current, &settings),
+            bounds::all_flags_beside(&settings, current),
+        );
         terminal::print(&match is_same {
             true => format!("nothing changes; the settings are {old}\n"),
             false => format!("before: {old}\nafter:  {new}\n"),

@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use anyhow::{Result, bail, ensure};
 use etg_core::{Analysis, Bounds, Distance, Hold, Settings};
 use etg_span::{Format, Rule};
+use etg_store::Manifest;
 
 use super::policies::{self, PolicyFlags};
 use super::senders::{self, SendersFlags};
@@ -18,6 +19,7 @@ const REACH_MILLIS: u64 = 5_000;
 /// OpenTelemetry's SDKs export every 5 s, and this leaves a second for the way to the streams.
 /// `journal/when-a-real-trace-is-over.md` has the measurements.
 const OTLP_REACH_MILLIS: u64 = 6_000;
+const TENANT_ATTRIBUTE: &str = "deployment.environment.name";
 const HOLD_MILLIS: u64 = 60_000;
 /// Gateways time out after 30 or 60 s, and the first spans of such a request are the evidence.
 const OTLP_LOOKBACK_MILLIS: u64 = 300_000;
@@ -56,10 +58,14 @@ pub struct BoundsFlags {
     policies: PolicyFlags,
     #[command(flatten)]
     span_metrics: SpanMetricsFlags,
-    /// Export at most so many spans a second, shared evenly among the kinds of failure, and sampled traces last. What
-    /// is left out stays in the store. 0 is no limit [default: 0]
+    /// Export at most so many spans a second, shared evenly among the tenants, then among the kinds of failure, and
+    /// sampled traces last. What is left out stays in the store. 0 is no limit [default: 0]
     #[arg(long, value_name = "SPANS")]
     export_limit: Option<u64>,
+    /// The resource attribute that names the tenant of a trace. Groups of failures, alerts and --export-limit are apart for
+    /// each tenant. An empty key means no tenants [default for a new store of OTLP: deployment.environment.name]
+    #[arg(long, value_name = "KEY")]
+    tenant_attribute: Option<String>,
     /// Also count spans with such a tag as errors, as in 'http.response.status_code>=500'. May be repeated
     #[arg(long = "error-rule", value_name = "RULE")]
     error_rules: Vec<Rule>,
@@ -85,13 +91,16 @@ impl BoundsFlags {
         self.policies.add_to(&mut values)?;
         self.span_metrics.add_to(&mut values);
         values.set_if_given(Setting::ExportLimit, self.export_limit.map(NonZeroU64::new));
+        let tenant_attribute = self.tenant_attribute.as_deref().map(str::trim);
+        let tenant_attribute = tenant_attribute.map(|key| Some(key).filter(|it| !it.is_empty()));
+        values.set_if_given(Setting::TenantAttribute, tenant_attribute);
         Ok(values)
     }
 }
 
 /// The value of each of the `settings`.
 pub fn values_of(settings: &Settings) -> Result<Values> {
-    let Settings { bounds, error_rules, hold, senders, analysis } = settings;
+    let Settings { bounds, error_rules, hold, senders, analysis, tenant_attribute } = settings;
     let mut values = Values::default();
     values.set(Setting::Reach, bounds.reach);
     values.set(Setting::Lookback, bounds.lookback);
@@ -102,6 +111,7 @@ pub fn values_of(settings: &Settings) -> Result<Values> {
     policies::split(analysis.policies.as_deref(), &mut values)?;
     span_metrics::split(analysis.span_metrics.as_ref(), &mut values);
     values.set(Setting::ExportLimit, analysis.export_limit);
+    values.set(Setting::TenantAttribute, tenant_attribute);
     Ok(values)
 }
 
@@ -115,7 +125,17 @@ pub fn resolve(given: &Values, is_live: bool, input: Format) -> Result<Settings>
     let reach = given.read::<Option<Distance>>(Setting::Reach)?.unwrap_or(reach);
     let lookback = reach.millis.map(|it| Distance::millis(it.max(lookback_millis)));
     let hold = Some(Hold { millis: HOLD_MILLIS, silent_peers: Vec::new() });
-    apply(given, &Settings { hold, ..Settings::new(Bounds { reach, lookback }, Vec::new()) }, input)
+    let tenant_attribute = (input != Format::Lines).then(|| TENANT_ATTRIBUTE.into());
+    let plain = Settings::new(Bounds { reach, lookback }, Vec::new());
+    apply(given, &Settings { hold, tenant_attribute, ..plain }, input)
+}
+
+/// As [`resolve`], for the store of `manifest`. One that was made without a tenant attribute gets none by default.
+pub fn resolve_for(given: &Values, manifest: &Manifest) -> Result<Settings> {
+    let mut defaults = Values::default();
+    let is_without = manifest.settings.tenant_attribute.is_none();
+    defaults.set_if_given(Setting::TenantAttribute, is_without.then_some(None::<String>));
+    resolve(&defaults.with(given), manifest.has_record_offsets(), manifest.input)
 }
 
 /// The `current` settings, with those that are `given` in their place. Fails if they do not fit together.
@@ -145,6 +165,11 @@ pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settin
         export_limit.is_none() || is_in_time,
         "--export-limit needs a reach in time; give --reach-time"
     );
+    let tenant_attribute: Option<String> = values.read(Setting::TenantAttribute)?;
+    ensure!(
+        tenant_attribute.is_none() || input != Format::Lines,
+        "--tenant-attribute needs OTLP, as lines have no resources"
+    );
     // A store may have its policies in another order than joining would give them.
     let policies = match policies::SETTINGS.iter().all(|&it| values.get(it) == before.get(it)) {
         true => current.analysis.policies.clone(),
@@ -154,6 +179,7 @@ pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settin
         hold: (input != Format::Lines && reach.lines.is_none()).then_some(hold),
         senders: senders::join(&values)?,
         analysis: Analysis { policies, span_metrics, export_limit },
+        tenant_attribute,
         ..Settings::new(Bounds { reach, lookback }, values.read(Setting::ErrorRule)?)
     })
 }
@@ -172,7 +198,21 @@ pub fn check_log_drains(settings: &Settings) -> Result<()> {
 pub fn all_flags(settings: &Settings) -> String {
     let rules = settings.error_rules.iter().map(|rule| format!(" --error-rule '{rule}'"));
     let analysis = analysis_flags(&settings.analysis).into_iter().map(|flag| format!(" {flag}"));
-    flags(settings) + &rules.chain(analysis).collect::<String>()
+    let is_unusual = settings.tenant_attribute.as_ref().is_some_and(|it| it != TENANT_ATTRIBUTE);
+    let tenants = is_unusual.then(|| tenant_flag(settings));
+    flags(settings) + &rules.chain(analysis).chain(tenants).collect::<String>()
+}
+
+/// As [`all_flags`], and with the tenant attribute whenever that differs from the one of the `other` settings.
+pub fn all_flags_beside(settings: &Settings, other: &Settings) -> String {
+    let (all, tenants) = (all_flags(settings), tenant_flag(settings));
+    let is_omitted =
+        settings.tenant_attribute != other.tenant_attribute && !all.ends_with(&tenants);
+    if is_omitted { all + &tenants } else { all }
+}
+
+fn tenant_flag(settings: &Settings) -> String {
+    format!(" --tenant-attribute '{}'", settings.tenant_attribute.as_deref().unwrap_or_default())
 }
 
 /// The flags that would produce `analysis`.

@@ -31,6 +31,7 @@ pub enum Setting {
     SpanMetricsBuckets,
     SpanMetricsSeries,
     ExportLimit,
+    TenantAttribute,
 }
 
 impl Setting {

@@ -64,7 +64,7 @@ pub struct Wanted {
 
 impl Wanted {
     pub fn new(named: &Values, manifest: &Manifest) -> Result<Self> {
-        let settings = bounds::resolve(named, manifest.has_record_offsets(), manifest.input)?;
+        let settings = bounds::resolve_for(named, manifest)?;
         Ok(Self { named: named.clone(), all: bounds::values_of(&settings)? })
     }
 }

@@ -135,6 +135,11 @@ impl Budget {
         self.window = Window::default();
     }
 
+    /// Whether it has a debt or a loan.
+    pub fn owes(&self) -> bool {
+        self.debt_seconds + self.loan_seconds > 0.0
+    }
+
     fn period_of(&self, arrival: Range<i64>) -> Range<i64> {
         let start = arrival.start.saturating_sub(self.window.batch_nanos);
         (if arrival.start < 0 { start } else { start.max(0) })..arrival.end

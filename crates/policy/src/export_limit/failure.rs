@@ -48,9 +48,9 @@ impl FailureKind {
         Self(hasher.digest() as u32)
     }
 
-    /// The kind that this one counts as while a limit has no room for it.
-    pub(super) fn folded(self) -> Self {
-        Self(self.0 % KINDS_MAX)
+    /// The kind that this one counts as while a limit with room for so many `kinds` is full.
+    pub(super) fn folded(self, kinds: u32) -> Self {
+        Self(self.0 % kinds)
     }
 }
 

@@ -21,6 +21,7 @@ mod failure;
 mod leaks;
 #[cfg(test)]
 mod mixes;
+mod tenants;
 #[cfg(test)]
 mod tests;
 
@@ -32,6 +33,7 @@ use self::choice::choose;
 use self::failure::KINDS_MAX;
 pub use self::failure::{Failure, FailureKind};
 use self::leaks::Leaks;
+pub use self::tenants::TenantLimits;
 use crate::Threshold;
 use crate::budget::{Arrival, BATCH_SECONDS, BURST_SECONDS, Budget, Offer, Pressure, Terms};
 
@@ -44,6 +46,8 @@ const TRACES_AT_ONCE: f64 = 5.0;
 const FILL_MAX: f64 = 3.0;
 /// The smallest kinds pass up to a debt of so many [bursts](Offer::burst).
 const SMALL_DEBT_BURSTS: f64 = 2.0;
+/// However many tenants there are, each may have so many kinds.
+const TENANT_KINDS_MIN: u32 = 64;
 /// A kind counts towards the shares for so long after its last trace.
 const IDLE_SECONDS_MAX: f32 = 300.0;
 /// What errors leave for sampled traces is averaged over so long.
@@ -52,8 +56,8 @@ const LOAD_SECONDS: f64 = 30.0;
 const LOAD_MAX: f64 = 1.25;
 /// Without credit, sampled traces still get this part of what errors leave, so that enough pass to stand for the others.
 const SAMPLED_LEVEL_MIN: f64 = 0.125;
-/// The late records of one trace may be ahead of the whole limit by so many seconds, or by so many spans if that is more. Beyond
-/// that, the trace counts as a [leak](leaks).
+/// The late records of all traces may be ahead of the whole limit by so many seconds, or by so many spans if that is more. Beyond
+/// that, a trace with many counts as a [leak](leaks).
 const LATE_SECONDS_MAX: f64 = 20.0;
 const LATE_SPANS_MAX: f64 = 4_000.0;
 
@@ -120,6 +124,9 @@ pub struct ExportLimit {
     per_second: f64,
     #[serde(skip)]
     credit_seconds_min: f64,
+    /// It tells so many kinds apart.
+    #[serde(skip)]
+    kinds_max: u32,
 }
 
 /// What the two budgets have for one trace.
@@ -131,12 +138,23 @@ struct Offers {
 impl ExportLimit {
     /// Begins a window with a limit of so many spans `per_second`, which is above 0.
     pub fn begin_window(&mut self, per_second: f64, terms: Terms) {
-        let shards = f64::from(terms.shards);
         self.error_budget.begin_window(terms);
         self.total_budget.begin_window(terms);
+        self.allot(per_second, terms.shards, 1);
+    }
+
+    /// Sets the limit for all `shards` together. So many `tenants` share the room for kinds.
+    fn allot(&mut self, per_second: f64, shards: u32, tenants: usize) {
+        let shards = f64::from(shards);
+        self.kinds_max = TENANT_KINDS_MIN.max(KINDS_MAX / tenants as u32);
         self.per_second = per_second / shards;
         self.late_seconds_max = LATE_SPANS_MAX.max(LATE_SECONDS_MAX * per_second) / self.per_second;
         self.credit_seconds_min = SHARD_CREDIT_MIN.max(CREDIT_MIN / shards) / self.per_second;
+    }
+
+    /// Whether later time must pay for what has passed.
+    fn owes(&self) -> bool {
+        self.total_budget.owes() || self.error_budget.owes() || !self.leaks.is_empty()
     }
 
     /// Ends the window.
@@ -156,8 +174,8 @@ impl ExportLimit {
     ) -> Option<Threshold> {
         let (offers, cost) = (self.offers(arrival), spans as f64 / self.per_second);
         let has_room =
-            |kind| self.kinds.len() < KINDS_MAX as usize || self.kinds.contains_key(&kind);
-        let kind = kind.map(|it| if has_room(it) { it } else { it.folded() });
+            |kind| self.kinds.len() < self.kinds_max as usize || self.kinds.contains_key(&kind);
+        let kind = kind.map(|it| if has_room(it) { it } else { it.folded(self.kinds_max) });
         let offer = if kind.is_some() { &offers.errors } else { &offers.total };
         let usual = offer.usual_part(cost);
         self.total_pressure.add(&offers.total, usual);

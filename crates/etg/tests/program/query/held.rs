@@ -225,6 +225,49 @@ fn a_late_orphan_that_is_not_loaded_leaves_no_trace_complete() {
 }
 
 #[test]
+fn a_late_call_that_is_not_loaded_leaves_no_trace_complete_until_its_server_span_comes() {
+    let world = World::new(1);
+    let (query, _up) = (Query::start(&world, "--memory 64MiB"), world.up_live(FLAGS));
+    let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
+    send(&world, 0, &Vec::from_iter((10..110).map(large).chain([exception(1)])));
+    let state_with = |late_spans: u64| {
+        let row = || get(&query.url, "/api/etg/traces").1["traces"][0].clone();
+        let row = wait_for("its spans", || Some(row()).filter(|it| it["late_spans"] == late_spans));
+        let trace = query.get(&format!("/api/etg/traces/{}", id(1)));
+        assert!(trace["spans_left_out"].as_u64() > Some(0));
+        assert_eq!(row["state"], trace["completeness"]["state"]);
+        text(&row["state"])
+    };
+    assert_eq!(state_with(0), "complete");
+    send(&world, 0, &timeout(1, "seats")[1..]);
+    assert_eq!(state_with(1), "open_ended");
+    send(&world, 0, &[callee(1)]);
+    assert_eq!(state_with(2), "complete");
+}
+
+#[test]
+fn a_large_trace_that_grows_without_a_pause_keeps_up_on_the_page() {
+    let world = World::new(1);
+    let query = Query::start(&world, "");
+    let mut up = world.up_live("--input otlp-proto --collectors 1 --reach-time 1s --hold 1h");
+    let large = |number| named(&"x".repeat(100_000), span(1, number, 1, SpanKind::Internal));
+    send(&world, 0, &Vec::from_iter((10..60).map(large).chain(timeout(1, "seats"))));
+    let shown = || get(&query.url, "/api/etg/traces").1["traces"][0]["spans"].as_u64();
+    let mut steps = (60..).map(|number| span(1, number, 1, SpanKind::Internal));
+    for spans_min in [52, 200] {
+        up.runs_until("a newer snapshot", || {
+            send(&world, 0, &[steps.next().unwrap(), steps.next().unwrap()]);
+            std::thread::sleep(std::time::Duration::from_millis(20));
+            shown() >= Some(spans_min)
+        });
+    }
+    world.end_streams();
+    up.succeeds();
+    world.stored("part").iter().for_each(|part| fs::remove_file(part).unwrap());
+    world.etg("repair --streams streams --store store").succeeds();
+}
+
+#[test]
 fn a_trace_whose_hold_ran_out_says_so_and_suggests_its_peer_until_that_answers() {
     let world = World::new(1);
     let query = Query::start(&world, "");
