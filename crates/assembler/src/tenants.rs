@@ -7,7 +7,6 @@ use etg_core::{Plan, Tenant};
 use etg_lsm::Arena;
 use etg_span::otlp::Facts;
 use etg_span::{Format, Rules};
-use etg_stream::{Position, StreamId};
 
 use crate::large_contexts::{self, resolve};
 use crate::sorter::SpillError;
@@ -15,12 +14,11 @@ use crate::sorter::SpillError;
 /// Beyond so many resources, those that were read are forgotten.
 const KNOWN_MAX: usize = 4_096;
 
-/// Of the spans of a trace, the one with the least rank names its tenant. Errors come first, and then the order of the output counts.
+/// Of the spans of a trace, the one with the least rank names its tenant. Errors come first, and then those that start earlier.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub struct Rank {
     pub is_healthy: bool,
     start_nanos: u64,
-    place: (StreamId, Position),
 }
 
 /// Reads tenants during one window.
@@ -56,20 +54,20 @@ impl Tenants {
         })
     }
 
-    /// The rank of a `span` that stood at this `place` in the streams, unless it is malformed.
-    pub fn rank(&self, span: &[u8], place: (StreamId, Position)) -> Option<Rank> {
+    /// The rank of `span`, unless it is malformed.
+    pub fn rank(&self, span: &[u8]) -> Option<Rank> {
         let facts = Facts::of(self.format, span, Some(&self.rules))?;
-        Some(Rank { is_healthy: !facts.is_error, start_nanos: facts.start_nanos, place })
+        Some(Rank { is_healthy: !facts.is_error, start_nanos: facts.start_nanos })
     }
 }
 
-/// The tenant of the span with the least rank so far. Of equal ranks, the first counts.
+/// The tenant of the span with the least rank so far. Of equal ranks the least name counts, so the order of the spans does not.
 #[derive(Default)]
 pub struct Choice(Option<(Rank, Tenant)>);
 
 impl Choice {
     pub fn add(&mut self, rank: Rank, tenant: &Tenant) {
-        if self.0.as_ref().is_none_or(|(least, _)| rank < *least) {
+        if self.0.as_ref().is_none_or(|(least, its)| (rank, tenant) < (*least, its)) {
             self.0 = Some((rank, tenant.clone()));
         }
     }

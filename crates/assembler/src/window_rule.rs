@@ -337,8 +337,7 @@ impl SpanSink<'_> {
             self.sorter.push(SortKey::of_evidence(id, evidence), &[]).await?;
         }
         if let Some(tenants) = &mut self.tenants
-            && let Some(rank) =
-                tenants.rank(pulled.span, (pulled.target.slice.block.stream, position))
+            && let Some(rank) = tenants.rank(pulled.span)
             && !(rank.is_healthy && self.has_errors)
         {
             let context = self.shortener.shorten(pulled.context, &mut self.arena);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 ///
 /// Senders choose the name, so code that puts it into a header, a label or a page must escape it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(transparent)]
+#[serde(from = "String", into = "String")]
 pub struct Tenant(Box<str>);
 
 impl Tenant {
@@ -47,6 +47,18 @@ impl Tenant {
     /// Its name, which is never empty.
     pub fn name(&self) -> &str {
         if self.is_none() { Self::NONE } else { &self.0 }
+    }
+}
+
+impl From<String> for Tenant {
+    fn from(name: String) -> Self {
+        Self::named(name.as_bytes())
+    }
+}
+
+impl From<Tenant> for String {
+    fn from(tenant: Tenant) -> Self {
+        tenant.name().into()
     }
 }
 

@@ -55,17 +55,19 @@ impl Blames {
     }
 }
 
-/// The incidents of all profiles. One of all slow traces together is among them only if those explain less than half of it,
+/// The incidents of all profiles. One of all slow traces of a tenant is among them only if those explain less than half of it,
 /// as when a little time is lost everywhere.
 fn slow_courses(known: &KnownIncidents) -> impl Iterator<Item = (&Group, &Course)> {
     let all = || {
         let slow = known.groups().filter(|it| it.0.class == Class::Slow);
         slow.flat_map(|(group, courses)| courses.iter().map(move |it| (group, it)))
     };
-    let is_explained = move |whole: &Incident| {
-        let parts = all().filter(|it| it.0.is_slow_subgroup()).map(|it| it.1.incident());
+    let is_explained = move |group: &Group, whole: &Incident| {
+        let parts = all().filter(|it| it.0.is_slow_subgroup() && it.0.tenant == group.tenant);
+        let parts = parts.map(|it| it.1.incident());
         2 * parts.filter(|it| it.overlaps(whole)).map(|it| it.traces).sum::<u64>() >= whole.excess()
     };
-    all()
-        .filter(move |(group, course)| group.is_slow_subgroup() || !is_explained(course.incident()))
+    all().filter(move |(group, course)| {
+        group.is_slow_subgroup() || !is_explained(group, course.incident())
+    })
 }

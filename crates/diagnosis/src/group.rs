@@ -3,6 +3,7 @@
 use std::fmt;
 
 use etg_conventions::Key;
+use etg_core::Tenant;
 use etg_trace::{Pattern, Span, Trace, without_ids};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -46,12 +47,15 @@ pub struct Group {
     pub peer: String,
     /// The type of its exception, its status, or why it could not reach its peer.
     pub cause: String,
-    /// That of its traces. Each class without errors is a single group, though slow traces have [subgroups](Self::is_slow_subgroup).
+    /// That of its traces. Each class without errors is a single group in each tenant, though slow traces have [subgroups](Self::is_slow_subgroup).
     #[serde(default)]
     pub class: Class,
     /// The policy that drops its traces.
     #[serde(default)]
     pub dropped_by: String,
+    /// That of its traces. Its title does not show it.
+    #[serde(default)]
+    pub tenant: Tenant,
 }
 
 impl Group {
@@ -84,6 +88,17 @@ impl Group {
         Self { service: ALL_SERVICES.into(), cause: cause.into(), class, ..Self::default() }
     }
 
+    /// The same group within `tenant`.
+    #[must_use]
+    pub fn in_tenant(self, tenant: &Tenant) -> Self {
+        Self { tenant: tenant.clone(), ..self }
+    }
+
+    /// The group of all slow traces of its tenant.
+    pub fn all_slow(&self) -> Self {
+        Self::of_class(Class::Slow).in_tenant(&self.tenant)
+    }
+
     /// Whether it stands for only some of the slow traces: those of one [profile](crate::profile_of), or of one [site](crate::Site).
     pub fn is_slow_subgroup(&self) -> bool {
         self.class == Class::Slow && self.service != ALL_SERVICES
@@ -94,9 +109,9 @@ impl Group {
         self.class == Class::Error && !self.peer.is_empty() && NEVER_USUAL.contains(&&*self.cause)
     }
 
-    /// The ID by which users know it, in links, labels and `--mute`. All slow traces share one.
+    /// The ID by which users know it, in links, labels and `--mute`. All slow traces of a tenant share one.
     pub fn public_id(&self) -> i64 {
-        if self.is_slow_subgroup() { Self::of_class(Class::Slow).id() } else { self.id() }
+        if self.is_slow_subgroup() { self.all_slow().id() } else { self.id() }
     }
 
     /// The group of the same failures if `policy` drops them.
@@ -113,13 +128,15 @@ impl Group {
         let is_plain = self.peer.is_empty() && self.cause.is_empty();
         let of_names =
             if is_plain { of_place } else { hash(hash(of_place, &self.peer), &self.cause) };
-        let hash = match self.class {
+        let of_class = match self.class {
             Class::Error => of_names,
             Class::Dropped => hash(of_names, &self.dropped_by),
             Class::Slow if self.is_slow_subgroup() => hash(of_names, "slow"),
             Class::Slow | Class::Sampled => hash(self.class as u64, ""),
         };
-        (hash >> 12) as i64
+        let whole =
+            if self.tenant.is_none() { of_class } else { hash(of_class, self.tenant.name()) };
+        (whole >> 12) as i64
     }
 
     /// Whether it began in one of these `services`, or in a call to one.
@@ -130,12 +147,16 @@ impl Group {
         services.iter().any(|it| names.iter().any(|name| !name.is_empty() && it.matches(name)))
     }
 
-    /// Whether one of `patterns` matches its ID or its title, or those of a group that it is a part of.
+    /// Whether one of `patterns` matches its ID, its title or `tenant:NAME`, or those of a group that it is a part of.
     pub fn is_named_by(&self, patterns: &[Pattern]) -> bool {
-        patterns
-            .iter()
-            .any(|it| it.matches(&self.id().to_string()) || it.matches(&self.to_string()))
-            || self.is_slow_subgroup() && Self::of_class(Class::Slow).is_named_by(patterns)
+        // A pattern for titles, such as `*prod*`, must not match the name of a tenant.
+        let is_of_tenant = |it: &Pattern| {
+            it.starts_with("tenant:") && it.matches(&format!("tenant:{}", self.tenant))
+        };
+        let names =
+            |it: &Pattern| it.matches(&self.id().to_string()) || it.matches(&self.to_string());
+        patterns.iter().any(|it| names(it) || is_of_tenant(it))
+            || self.is_slow_subgroup() && self.all_slow().is_named_by(patterns)
     }
 }
 
@@ -242,6 +263,17 @@ mod tests {
             [true, true, true, false, false]
         );
         assert!(call.is_named_by(&[Pattern::new("* -> fraud*: timeout")]));
+    }
+
+    #[test]
+    fn each_tenant_has_groups_of_its_own_and_can_be_muted() {
+        let plain = group("pay", "exception.type=KeyError");
+        let [none, staging] =
+            [&b"none"[..], b"staging"].map(|it| plain.clone().in_tenant(&Tenant::named(it)));
+        assert!(none.id() == plain.id() && staging.id() != plain.id());
+        let is_muted =
+            |pattern| [&none, &staging].map(|it| it.is_named_by(&[Pattern::new(pattern)]));
+        assert_eq!(["tenant:stag*", "*staging*"].map(is_muted), [[false, true], [false, false]]);
     }
 
     #[test]

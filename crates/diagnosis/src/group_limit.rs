@@ -4,9 +4,12 @@
 //! service gets a further group only while it has less than a [sixteenth](SHARES) of the room that is left. So there is always
 //! room for a service with few groups. A service over its share first loses the operation from its new groups. Those
 //! wider groups have a share of their own, and beyond that they lose peer and cause too. Their titles say so.
+//!
+//! A service has a share in each tenant. Tenants beyond the [limit](Tenant::COUNT_MAX) count as one.
 
 use std::collections::{HashMap, HashSet};
 
+use etg_core::Tenant;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Group;
@@ -16,6 +19,7 @@ const SHARED_GROUPS: usize = 20_000;
 const SHARES: usize = 16;
 /// Beyond this many, all new services have one group.
 const GROUPS_MAX: usize = 25_000;
+const OTHER_TENANTS: &[u8] = b"(other tenants)";
 const OTHER_OPERATIONS: &str = "(other operations)";
 
 /// The groups that count towards the limit.
@@ -24,10 +28,13 @@ pub struct GroupLimit {
     ids: HashSet<i64>,
     /// How many of them each share has.
     taken: HashMap<u64, usize>,
+    tenants: HashSet<Tenant>,
 }
 
 fn share_of(group: &Group) -> u64 {
-    xxh3_64_with_seed(group.service.as_bytes(), (group.operation == OTHER_OPERATIONS).into())
+    let is_wider = group.operation == OTHER_OPERATIONS;
+    let of_service = xxh3_64_with_seed(group.service.as_bytes(), is_wider.into());
+    xxh3_64_with_seed(group.tenant.name().as_bytes(), of_service)
 }
 
 impl GroupLimit {
@@ -40,11 +47,15 @@ impl GroupLimit {
     pub fn add(&mut self, id: i64, group: &Group) {
         if self.ids.insert(id) {
             *self.taken.entry(share_of(group)).or_default() += 1;
+            self.tenants.insert(group.tenant.clone());
         }
     }
 
     /// The `group` itself, or a wider one if its service has too many.
     pub fn admit(&mut self, mut group: Group) -> Group {
+        if self.tenants.len() >= Tenant::COUNT_MAX && !self.tenants.contains(&group.tenant) {
+            group.tenant = Tenant::named(OTHER_TENANTS);
+        }
         if (group.class.has_failed() || group.is_slow_subgroup()) && !self.has_room_for(&group) {
             group.operation = OTHER_OPERATIONS.into();
             if !self.has_room_for(&group) {
@@ -75,6 +86,18 @@ mod tests {
         limit
             .admit(Group { service, operation, cause: "KeyError".into(), ..Group::default() })
             .to_string()
+    }
+
+    #[test]
+    fn tenants_beyond_the_limit_count_as_one_and_the_earlier_ones_stay_apart() {
+        let mut limit = GroupLimit::default();
+        let mut admit = |number: usize| {
+            let tenant = Tenant::named(number.to_string().as_bytes());
+            limit.admit(Group::default().in_tenant(&tenant)).tenant.to_string()
+        };
+        let names = HashSet::<String>::from_iter((0..2 * Tenant::COUNT_MAX).map(&mut admit));
+        assert_eq!(names.len(), Tenant::COUNT_MAX + 1);
+        assert_eq!([7, 999].map(admit), ["7", "(other tenants)"]);
     }
 
     #[test]

@@ -43,6 +43,9 @@ pub struct Notice {
     /// Whether webhooks know it under a key of its own. Earlier releases told of all incidents under one.
     #[serde(default)]
     pub has_own_key: bool,
+    /// Whether its alert has the label `tenant`. One that an earlier release has fired must be resolved with the same labels.
+    #[serde(default)]
+    pub has_tenant_label: bool,
     /// The second on the wall clock at which it was repeated, if it only [renews](Ledger::renew) an alert.
     #[serde(default)]
     pub renewed_at: Option<i64>,
@@ -61,6 +64,7 @@ impl Notice {
             example,
             site,
             has_own_key: true,
+            has_tenant_label: true,
             renewed_at,
         }
     }

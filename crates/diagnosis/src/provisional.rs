@@ -14,6 +14,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use etg_core::Tenant;
 use etg_trace::Trace;
 
 use crate::cause::{Cause, is_call};
@@ -67,11 +68,13 @@ impl Provisional {
     }
 }
 
-/// The IDs of the groups in which `trace` could be if some of its spans had not come.
-pub fn further_failures(trace: &Trace) -> impl Iterator<Item = i64> {
+/// The IDs of the groups in which a `trace` of this `tenant` could be if some of its spans had not come.
+pub fn further_failures(trace: &Trace, tenant: &Tenant) -> impl Iterator<Item = i64> {
     let errors = trace.spans().iter().enumerate();
     let errors = errors.filter(|(index, span)| span.is_error && *index != trace.origin_index());
-    errors.take(ERROR_SPANS_MAX).map(|(_, span)| Group::of_span(span, || None).id())
+    errors
+        .take(ERROR_SPANS_MAX)
+        .map(|(_, span)| Group::of_span(span, || None).in_tenant(tenant).id())
 }
 
 /// Which of a group's provisional traces count towards its incidents.
@@ -185,7 +188,11 @@ mod tests {
                 [2, 3].map(|spans| decoder.trace(lines[..spans].iter().map(|it| it.as_bytes())));
             let (partial, whole) = (partial.unwrap(), whole.unwrap());
             assert_eq!([&partial, &whole].map(|it| Provisional::of(it, true)), [Some(kind), None]);
-            assert!(further_failures(&whole).any(|it| it == Group::of(&partial).id()), "{ending}");
+            assert!(
+                further_failures(&whole, &Tenant::default())
+                    .any(|it| it == Group::of(&partial).id()),
+                "{ending}"
+            );
         }
     }
 }

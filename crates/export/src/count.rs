@@ -3,7 +3,7 @@
 use std::fmt;
 
 use etg_core::WindowId;
-use etg_store::{Share, Store, StoreError};
+use etg_store::{Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::ExportedTrace;
@@ -23,11 +23,6 @@ impl Count {
     pub async fn before(store: &Store, window: WindowId) -> Result<Self, StoreError> {
         let (traces, late_records) = store.output_before(window).await?;
         Ok(Self { traces, late_records })
-    }
-
-    /// The plans count no share but the whole, so a smaller one cannot know how much it has missed.
-    pub fn of_share(whole: Option<Self>, share: Share) -> Option<Self> {
-        whole.filter(|_| share == Share::WHOLE)
     }
 
     /// Counts a piece of a trace, or of a late record, if it is the last.

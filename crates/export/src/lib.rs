@@ -10,6 +10,7 @@
 //!
 //! They send error traces and sampled traces, as each one's notes say (`etg_core::Export`): not at all, or with a
 //! threshold in its spans (`trace_state`). Of a sampled trace that fails later, only the new spans are sent then.
+//! A [`Selection`] narrows that to one class, or to the traces that meet a condition (`routing`).
 //!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
 //! have ended and everything is sent. Their memory is bounded, however large a trace is.
@@ -28,6 +29,7 @@ pub mod otlp;
 mod position;
 mod reading;
 mod registration;
+mod routing;
 mod sharing;
 mod trace;
 mod trace_state;
@@ -37,6 +39,7 @@ use etg_store::StoreError;
 
 pub use self::health::Health;
 pub use self::loss::finish_logging_losses;
+pub use self::routing::{Classes, Selection};
 
 /// Why an exporter stopped. Its checkpoint is kept, and an operator has to act.
 #[derive(Debug, thiserror::Error)]

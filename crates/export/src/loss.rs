@@ -35,6 +35,12 @@ impl Loss {
         *self == Self::default()
     }
 
+    /// Notes that retention has deleted at most so many traces and late records of this share.
+    pub fn add_uncounted(&mut self, count_max: u64) {
+        self.uncounted_skips += 1;
+        self.uncounted_max = self.uncounted_max.saturating_add(count_max);
+    }
+
     /// Keeps a process that is told to stop from exiting until the guard is dropped, if there is more than was `logged`.
     pub async fn delay_exit(self, logged: Self) -> Option<RwLockReadGuard<'static, ()>> {
         if self == logged { None } else { Some(LOGGING.read().await) }
@@ -59,7 +65,7 @@ impl Loss {
             match self.uncounted_max {
                 u64::MAX => error!("traces {deleted} windows before they were sent"),
                 all => error!(
-                    "traces are lost to this export, unless all were of other shares: retention has deleted at most {} \
+                    "traces are lost to this export, unless all were for other shares or exporters: retention has deleted at most {} \
                      traces and late records before this share had read them",
                     all - before.uncounted_max
                 ),

@@ -1,7 +1,7 @@
 //! Where an export resumes, and how much of the output lies before that.
 
 use etg_core::WindowId;
-use etg_store::{Checkpoint, History, Manifest, Next, Output, Share, Store, StoreError};
+use etg_store::{Checkpoint, History, Manifest, Next, Output, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::count::{Count, SampledFrom};
@@ -25,6 +25,9 @@ pub struct Position {
     /// What the export has lost before the checkpoint.
     #[serde(default, skip_serializing_if = "Loss::is_none")]
     pub loss: Loss,
+    /// The [hash](crate::Selection::hash) of the selection by which the output before the checkpoint was sent, once any was read.
+    #[serde(default)]
+    pub selection: Option<u32>,
 }
 
 impl Position {
@@ -35,16 +38,21 @@ impl Position {
         let first = store.sampled_low_watermark().await?.window.max(window);
         let sampled = SampledFrom { expected: first, sent: first };
         let (history, output_before_min) = (History::new(manifest), passed.map_or(0, Count::sum));
-        Ok(Self { checkpoint, history, passed, sampled, output_before_min, loss: Loss::default() })
+        let (loss, selection) = Default::default();
+        Ok(Self { checkpoint, history, passed, sampled, output_before_min, loss, selection })
     }
 
     /// The same position with the output before it counted, as far as the store can still tell. Fails with
     /// [`StoreError::Diverged`] if it was not reached in that store.
-    pub async fn checked(self, source: &Source) -> Result<Self, StoreError> {
-        let Source { store, share, .. } = source;
+    pub async fn checked(mut self, source: &Source) -> Result<Self, StoreError> {
+        let Source { store, router, .. } = source;
+        if self.selection.is_some_and(|it| it != router.selection.hash()) {
+            // The backend may lack the earlier sampled traces, and then needs all their spans if they fail.
+            self.sampled.sent = self.sampled.sent.max(self.checkpoint.window.next());
+        }
         retry_while_unavailable(async || store.check_history(&self.history).await).await?;
-        if self.passed.is_some() || *share != Share::WHOLE {
-            return Ok(Self { passed: Count::of_share(self.passed, *share), ..self });
+        if self.passed.is_some() || !source.is_whole() {
+            return Ok(Self { passed: source.own(self.passed), ..self });
         }
         let counted = retry_while_unavailable(async || self.count(source).await).await;
         Ok(Self { passed: counted.ok(), ..self })

@@ -18,6 +18,7 @@ use tracing::info;
 use crate::claim::Claim;
 use crate::health::ShareHealth;
 use crate::reading::{Budget, Source};
+use crate::routing::{Router, Selection};
 use crate::unavailable::retry_while_unavailable;
 use crate::{ExportError, Health};
 
@@ -70,7 +71,7 @@ impl Job {
 
 /// Exports `store` in at least so many `shares`, and returns once all of them are finished, by whichever process.
 pub async fn run(
-    (store, manifest): (&Store, &Manifest),
+    (store, manifest, selection): (&Store, &Manifest, Selection),
     (claim, shares): (Claim, u32),
     health: &Health,
     export: impl AsyncFn(&Job) -> Result<Ended, ExportError> + Send + Sync + 'static,
@@ -94,6 +95,8 @@ pub async fn run(
                     share,
                     partitions: None,
                     budget: budget.clone(),
+                    router: Router::new((store, &manifest), (&team.name, share), selection.clone())
+                        .into(),
                 };
                 let health = health.begin(&team.name, share);
                 let job = Job { source, health, claim: claim.clone(), given_up_at: Arc::default() };

@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::Doubts;
+use etg_core::{Doubts, TraceNotes};
 use etg_otlp::{Encoder, StoredSpan};
+use etg_span::otlp::Facts;
 use etg_span::{Format, TraceId};
-use etg_store::{Checkpoint, Section};
+use etg_store::{Checkpoint, Element, Section};
 
 use crate::content::Content;
 
@@ -20,6 +21,7 @@ pub struct ExportedTrace {
     /// Whether it is an error trace whose other spans were sent as a sampled trace.
     pub is_continuation: bool,
     pub doubts: Doubts,
+    pub notes: Arc<TraceNotes>,
     /// Where the output has its first span.
     pub start: Checkpoint,
     /// Whether the trace ends with this piece.
@@ -67,6 +69,15 @@ impl ExportedTrace {
         let reasons = (!self.doubts.is_empty()).then(|| self.doubts.names());
         let attribute = reasons.as_deref().map(|reasons| (DOUBTS_ATTRIBUTE, reasons));
         self.encoder.write_protobuf(spans, attribute, request);
+    }
+}
+
+/// The trace of the span that is this `element` of a page.
+pub fn trace_id(format: Format, element: Element) -> Option<TraceId> {
+    match element {
+        Element::Item(item) => format.sort_key(item).map(|it| it.0),
+        Element::Span(_, span) => Facts::of(format, span, None).map(|it| it.trace_id),
+        Element::End => None,
     }
 }
 

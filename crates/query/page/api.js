@@ -14,7 +14,7 @@ function withParameters(path, parameters) {
 
 export async function get(path, parameters = {}) {
   // Accept partial results: while the index catches up, the page shows them with a notice.
-  const asked = { ...parameters, incomplete: 1 };
+  const asked = { tenant: new URLSearchParams(location.search).get('tenant'), ...parameters, incomplete: 1 };
   // Use an absolute URL. A relative one would inherit any password in the page's own URL, which
   // fetch refuses.
   const address = location.origin + withParameters(`${ROOT}/api${path}`, asked);
@@ -51,10 +51,10 @@ export function subject() {
   return { ...period(), group: whole(group), incident: whole(incident) };
 }
 
-/** The address of another view of the same period and the same services. */
+/** The address of another view of the same period, tenant and services. */
 export function link(path, changes = {}) {
-  const { seconds, end, services, mute } = parameters();
-  return withParameters(ROOT + path, { seconds, end, services, mute, ...changes });
+  const { seconds, end, tenant, services, mute } = parameters();
+  return withParameters(ROOT + path, { seconds, end, tenant, services, mute, ...changes });
 }
 
 /** Records a selection within the current view in the URL. */

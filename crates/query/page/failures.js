@@ -336,7 +336,9 @@ function nothing(status, slow) {
       h('code', 'etg up'),
       ' has made it.',
     );
-  const { services } = parameters();
+  const { services, tenant } = parameters();
+  if (tenant && !services && !slow)
+    return empty(`No error traces of ${tenant} in this period`, h('a', { href: link('/', { tenant: null }) }, 'Show all tenants'));
   if (services && status.traces)
     return [createServicesBox(), empty(`No error traces of ${services} in this period`, h('a', { href: link('/', { services: null }) }, 'Show all services'))];
   if (slow) return empty('No error traces in this period', h('a', { href: link('/slow') }, `See ${plural(slow.traces, 'slow trace')}`));

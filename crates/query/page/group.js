@@ -3,6 +3,7 @@
 import { link } from './api.js';
 import { h } from './dom.js';
 import { age, count, percent, plural, tagWord } from './format.js';
+import { tenantBadge } from './tenants.js';
 
 const LINES = 3;
 
@@ -10,15 +11,16 @@ const LINES = 3;
  * @typedef {{id: number, service: string, operation: string, peer: string, cause: string, traces: number, failure_rate: FailureRate | null,
  *   surge: {traces: number} | null}} Group
  * @typedef {{start_second: number, end_second: number, traces: number, calls: number}} Share
- * @typedef {Share & {of: string, usual: Share | null}} FailureRate
+ * @typedef {Share & {of: string, usual: Share | null, is_among_all_tenants: boolean}} FailureRate
  * @typedef {{traces: number, entry_count: number, entries: [[string, string], number][], messages: [string, number][]}} Detail
  * @typedef {{key: string, value: string, these: [number, number], others: [number, number]}} Difference
  * @typedef {{differences: Difference[], is_with_earlier: boolean, is_with_baseline: boolean, others: number,
  *   are_others_surging: boolean}} Comparison
  */
 
-/** @param {{service: string, operation: string, peer?: string, cause?: string}} group */
-export const name = ({ service, operation, peer, cause }) => [
+/** @param {{service: string, operation: string, peer?: string, cause?: string, tenant?: string}} group */
+export const name = ({ service, operation, peer, cause, tenant }) => [
+  tenantBadge(tenant),
   h('b', service),
   operation && [' ', h('span', operation)],
   peer && [h('span', ' → '), h('b', peer)],
@@ -35,7 +37,7 @@ export function failureRate({ service, operation, failure_rate: rate }) {
   const usual = rate.usual && `, and ${shareOfCalls(rate.usual)} before`;
   return [
     h('h3', 'Failure rate'),
-    h('span', h('b', shareOfCalls(rate)), ` of ${count(rate.calls)} ${what} in ${age(rate.end_second - rate.start_second)}`, usual),
+    h('span', h('b', shareOfCalls(rate)), ` of ${count(rate.calls)} ${what}${rate.is_among_all_tenants ? ' of all tenants' : ''} in ${age(rate.end_second - rate.start_second)}`, usual),
   ];
 }
 

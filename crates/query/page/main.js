@@ -10,6 +10,7 @@ import { createFailures } from './failures.js';
 import { age, moment, plural } from './format.js';
 import { addressOfSearch, fromOneLine, suggest, toOneLine } from './search.js';
 import { createSlow } from './slow.js';
+import { showTenants } from './tenants.js';
 import { createTraceView } from './trace.js';
 import { createTraces } from './traces.js';
 
@@ -104,6 +105,7 @@ async function poll() {
     if (!view.element.isConnected) fill(main, view.element);
     isOffline = main.classList.toggle('offline', false);
     showStatus(status);
+    showTenants(document.querySelector('#tenant'), status.tenants);
     await current.refresh({ ...status, ...cluster });
     current.hasLoaded = true;
     delay = Math.min(POLL_INTERVAL_MS_MAX, Math.max(delay, 3 * (performance.now() - started)));

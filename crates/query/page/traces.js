@@ -6,6 +6,7 @@ import { createCountPlot, timeOf } from './failures.js';
 import { count, date, duration, moment, plural } from './format.js';
 import { countMatches, nameOfMatches } from './matches.js';
 import { withOffsets } from './search.js';
+import { tenantBadge } from './tenants.js';
 import { createTrace, limitBadge, openAlone, policyBadge } from './trace.js';
 
 /** The values of the parameter `class`, with their names. */
@@ -47,7 +48,7 @@ function traceRow(trace) {
     ),
     h(
       '.what',
-      h('.line', h('span.cut', h('b', trace.entry_service), ' ', trace.entry_operation), stateBadge(trace), limitBadge(trace)),
+      h('.line', h('span.cut', h('b', trace.entry_service), ' ', trace.entry_operation), tenantBadge(trace.tenant), stateBadge(trace), limitBadge(trace)),
       ['slow', 'sampled'].includes(trace.class)
         ? h('.line', policyBadge(trace))
         : h('.cut.quiet', h('span.bad', trace.origin_service, trace.origin_peer && ` → ${trace.origin_peer}`), ' ', trace.message || trace.origin_operation),

@@ -88,6 +88,11 @@ impl SdkSpan {
         Self { is_unavailable: true, ..self.failed() }
     }
 
+    /// It runs in the service of this `team`, which is a tenant.
+    pub fn of_team(self, team: u8) -> Self {
+        Self { tenant: Some(team), ..self }
+    }
+
     /// Its peer or queue is named as silent in the store's settings.
     pub fn to_silent_peer(self) -> Self {
         Self { has_silent_peer: true, ..self }

@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use etg_core::WindowId;
 use etg_store::{ExporterName, Pin, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
 use tokio::time::Instant;
 
@@ -145,9 +144,9 @@ pub async fn unfinished_exporters(store: &Store) -> Result<Vec<ReaderStatus>, St
             readers.reports.insert(report.name.clone(), (report, now, age));
         }
     }
-    let end = store.latest_window().await?.map_or(WindowId(0), WindowId::next);
-    for Pin { exporter, window } in store.pins().await? {
-        if !readers.reports.contains_key(&exporter.to_string()) && window < end {
+    let end = store.latest_plan().await?.map(|plan| (plan.window, plan.shards));
+    for Pin { exporter, window, shard } in store.pins().await? {
+        if !readers.reports.contains_key(&exporter.to_string()) && Some((window, shard)) < end {
             readers.unreported.insert(exporter.to_string(), (now, interval * MISSED_REPORTS_MAX));
         }
     }

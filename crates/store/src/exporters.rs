@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `N.checkpoint` | The exporter's [`CheckpointLog`] |
 //! | `share-X/N.checkpoint` | The log of each [`Share`], if its work is divided. One that has none yet begins at its parent's. The oldest pin of all counts |
+//! | `routed/` | The traces that an exporter with a condition has [chosen](Store::add_routed) |
 //! | `released` | An operator lets retention pass it, until it has caught up |
 //! | `retired` | The same, until it is started again |
 //!
@@ -75,6 +76,8 @@ pub struct Pin {
     pub exporter: ExporterName,
     /// The oldest window of which it may have something to send.
     pub window: WindowId,
+    /// The first such part of that window.
+    pub shard: u32,
 }
 
 /// The fields that retention reads of every exporter's checkpoint.
@@ -129,8 +132,12 @@ impl Store {
             if names.any(|name| [RELEASED, RETIRED].contains(&name)) {
                 continue;
             }
-            let windows = self.pinned_by_shares(&exporter, Share::WHOLE).await?;
-            pins.extend(windows.into_iter().min().map(|window| Pin { exporter, window }));
+            let oldest = self.pinned_by_shares(&exporter, Share::WHOLE).await?.into_iter().min();
+            pins.extend(oldest.map(|Checkpoint { window, shard, .. }| Pin {
+                exporter,
+                window,
+                shard,
+            }));
         }
         // An unmounted store would list as empty.
         self.check_present()?;
@@ -145,7 +152,8 @@ impl Store {
         share: Share,
         window: WindowId,
     ) -> Result<bool, StoreError> {
-        Ok(self.pinned_by_shares(exporter, share).await?.into_iter().min() > Some(window))
+        Ok(self.pinned_by_shares(exporter, share).await?.iter().map(|it| it.window).min()
+            > Some(window))
     }
 
     /// The pins of the shares that lie `within` this one.
@@ -153,30 +161,30 @@ impl Store {
         &self,
         exporter: &ExporterName,
         within: Share,
-    ) -> Result<Vec<WindowId>, StoreError> {
-        let (mut windows, count) = (Vec::new(), self.share_count(exporter, 1).await?);
+    ) -> Result<Vec<Checkpoint>, StoreError> {
+        let (mut places, count) = (Vec::new(), self.share_count(exporter, 1).await?);
         let mut shares =
             BTreeSet::from_iter(Share::all(count).filter(|it| it.lineage().any(|it| it == within)));
         while let Some(share) = shares.pop_last() {
             match self.pinned_by(exporter.share_folder(share)).await? {
-                Some(window) => windows.push(window),
+                Some(place) => places.push(place),
                 None => shares.extend(share.parent()),
             }
         }
-        Ok(windows)
+        Ok(places)
     }
 
-    /// The window that the checkpoints in `folder` pin, if there are any. An exporter that cannot use its
+    /// The place that the checkpoints in `folder` pin, if there are any. An exporter that cannot use its
     /// checkpoints starts with the oldest trace, so then everything is pinned.
-    async fn pinned_by(&self, folder: Path) -> Result<Option<WindowId>, StoreError> {
+    async fn pinned_by(&self, folder: Path) -> Result<Option<Checkpoint>, StoreError> {
         let (log, unsent) = CheckpointLog::open::<Unsent>(self, folder).await?;
         let Some(Unsent { position, backlog }) = unsent else {
-            return Ok((!log.is_empty()).then_some(WindowId(0)));
+            return Ok((!log.is_empty()).then(Checkpoint::default));
         };
         let oldest = backlog.iter().map(|it| it.start).fold(position.checkpoint, Ord::min);
         match self.check_history(&position.history).await {
-            Err(StoreError::Diverged(_)) => Ok(Some(WindowId(0))),
-            checked => checked.map(|()| Some(oldest.window)),
+            Err(StoreError::Diverged(_)) => Ok(Some(Checkpoint::default())),
+            checked => checked.map(|()| Some(oldest)),
         }
     }
 
@@ -201,9 +209,11 @@ impl Store {
         self.note_started(exporter).await?;
         let mark = exporter.folder().join(RELEASED);
         if self.is_visible(&mark).await? {
-            let windows = self.pinned_by_shares(exporter, Share::WHOLE).await?;
-            let ends = windows.iter().min().zip(windows.iter().max());
-            if ends.is_none_or(|(oldest, newest)| newest.0 - oldest.0 <= SHARES_APART_MAX) {
+            let places = self.pinned_by_shares(exporter, Share::WHOLE).await?;
+            let ends = places.iter().min().zip(places.iter().max());
+            if ends.is_none_or(|(oldest, newest)| {
+                newest.window.0 - oldest.window.0 <= SHARES_APART_MAX
+            }) {
                 self.delete(&mark).await?;
             }
         }

@@ -1,7 +1,9 @@
 //! Copies of the spans that an exporter's backend has refused. Retention need not keep their windows.
 
+use etg_core::Tenant;
 use etg_span::Format;
 use object_store::path::Path;
+use serde::{Deserialize, Serialize};
 
 use crate::content::Content;
 use crate::envelope::Envelope;
@@ -9,7 +11,7 @@ use crate::names::SET_ASIDE;
 use crate::{ExporterName, Share, Store, StoreError};
 
 /// One object of such spans. Its content is a file of OTLP records in protobuf, with one span in each record. Its
-/// header has each trace's ID and number of spans. Its name is `SPANS-CHECKSUM-SHARE`, and without the last it belongs to the whole.
+/// header has each trace's ID, number of spans and tenant. Its name is `SPANS-CHECKSUM-SHARE`, and without the last it belongs to the whole.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
 #[display("{name}")]
 pub struct SetAside {
@@ -18,8 +20,19 @@ pub struct SetAside {
     pub spans: u64,
 }
 
-/// The ID of a trace, and some of its spans, each as an OTLP request of its own.
-pub type CopiedTrace = (String, Vec<Vec<u8>>);
+/// Some spans of one trace.
+pub struct CopiedTrace {
+    /// The trace's ID.
+    pub id: String,
+    /// Its tenant.
+    pub tenant: Tenant,
+    /// Each is an OTLP request of its own.
+    pub spans: Vec<Vec<u8>>,
+}
+
+/// What the header says about one [`CopiedTrace`].
+#[derive(Serialize, Deserialize)]
+struct Entry(String, usize, #[serde(default)] Tenant);
 
 impl Store {
     /// What one `share` of `exporter` has set aside, or has inherited.
@@ -45,13 +58,15 @@ impl Store {
         share: Share,
         traces: &[CopiedTrace],
     ) -> Result<SetAside, StoreError> {
-        let header = Vec::from_iter(traces.iter().map(|(id, spans)| (id, spans.len() as u64)));
+        let entry = |it: &CopiedTrace| Entry(it.id.clone(), it.spans.len(), it.tenant.clone());
+        let header = Vec::from_iter(traces.iter().map(entry));
         let mut content = Content::default();
-        for span in traces.iter().flat_map(|(_, spans)| spans) {
+        for span in traces.iter().flat_map(|it| &it.spans) {
             content.push(&(span.len() as u32).to_be_bytes());
             content.push(span);
         }
-        let (object, spans) = (Envelope::new(&header, content), header.iter().map(|it| it.1).sum());
+        let (object, spans) =
+            (Envelope::new(&header, content), header.iter().map(|it| it.1 as u64).sum());
         let name = format!("{spans}-{:016x}-{}", object.checksum(), share.number());
         let name = exporter.folder().join(SET_ASIDE).join(name);
         self.create(&name, &object).await?;
@@ -64,10 +79,13 @@ impl Store {
         object: &SetAside,
     ) -> Result<Option<Vec<CopiedTrace>>, StoreError> {
         let decode = |envelope: Envelope| {
-            let (header, content) =
-                (envelope.header::<Vec<(String, usize)>>()?, envelope.content()?);
+            let (header, content) = (envelope.header::<Vec<Entry>>()?, envelope.content()?);
             let mut spans = Format::OtlpProto.items(&content).map(Vec::from);
-            let take = |(id, count)| (id, spans.by_ref().take(count).collect());
+            let take = |Entry(id, count, tenant)| CopiedTrace {
+                id,
+                tenant,
+                spans: spans.by_ref().take(count).collect(),
+            };
             Some(header.into_iter().map(take).collect())
         };
         self.get_as(&object.name, decode).await

@@ -86,6 +86,11 @@ impl OpenPart {
         (&self.common.plan, self.common.shard, &self.reader.counts)
     }
 
+    /// Makes the first page the next again.
+    pub fn rewind(&mut self) {
+        self.pages_taken = 0;
+    }
+
     /// The next page that is not empty.
     pub fn next_page(&mut self) -> Result<Option<StoredPage>, StoreError> {
         while let Some((section, name, object)) = self.reader.stored_page(self.pages_taken)? {

@@ -25,6 +25,11 @@ impl Pattern {
         (self.pieces.len() == 1).then(|| &*self.pieces[0])
     }
 
+    /// Whether it begins with this `text`, before any wildcard.
+    pub fn starts_with(&self, text: &str) -> bool {
+        self.pieces[0].starts_with(text)
+    }
+
     /// Whether it matches the whole of `text`.
     pub fn matches(&self, text: &str) -> bool {
         let [first, middle @ .., last] = &self.pieces[..] else { return self.pieces[0] == text };

@@ -7,8 +7,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, FromArgMatches};
 use etg_export::otlp::Variable;
-use etg_export::{ExportError, Health, kafka, otlp};
+use etg_export::{Classes, ExportError, Health, Selection, kafka, otlp};
 use etg_kafka::Address;
+use etg_policy::SpanCondition;
 use etg_span::Format;
 use etg_store::{ExporterName, Manifest, ReaderKind, Share, Store};
 
@@ -52,6 +53,54 @@ struct SharesFlag {
     count: u32,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Class {
+    /// Those with an error
+    #[value(alias = "errors")]
+    Error,
+    /// Those without one that a policy keeps. If one fails later, its new spans follow it
+    Sampled,
+    /// Both
+    All,
+}
+
+#[derive(clap::Args)]
+struct SelectionFlags {
+    /// Which traces to send
+    #[arg(long, value_enum, default_value_t = Class::All)]
+    class: Class,
+    /// Send only the traces that have a span which meets this condition in OTTL, as in 'resource.attributes["team"] == "pay"'.
+    /// Each goes whole, and its late records follow it. If this is repeated, any condition will do
+    #[arg(long = "where", value_name = "CONDITION")]
+    conditions: Vec<String>,
+}
+
+impl SelectionFlags {
+    fn selection(&self) -> Result<Selection> {
+        let classes = match self.class {
+            Class::Error => Classes::Error,
+            Class::Sampled => Classes::Sampled,
+            Class::All => Classes::All,
+        };
+        let condition =
+            (!self.conditions.is_empty()).then(|| SpanCondition::parse(&self.conditions));
+        let condition = condition
+            .transpose()
+            .map_err(|problem| anyhow!("--where cannot be read: {problem}"))?;
+        Ok(Selection { classes, condition: condition.map(Into::into) })
+    }
+}
+
+/// What sets the default name of an export to OTLP apart from those that send other traces to the same backend.
+fn name_suffix(selection: &Selection) -> String {
+    match (selection.classes, &selection.condition) {
+        (_, Some(_)) => format!("-where-{:08x}", selection.hash()),
+        (Classes::Error, None) => "-error".into(),
+        (Classes::Sampled, None) => "-sampled".into(),
+        (Classes::All, None) => String::new(),
+    }
+}
+
 #[derive(clap::Args)]
 pub struct KafkaArgs {
     #[command(flatten)]
@@ -68,6 +117,8 @@ pub struct KafkaArgs {
     /// The topic, which must exist
     #[arg(long, value_name = "kafka://BROKERS/TOPIC")]
     to: Address,
+    #[command(flatten)]
+    selection: SelectionFlags,
     #[command(flatten)]
     config: KafkaConfigFlag,
     /// The name under which the store knows this exporter. Exporters to different clusters need different
@@ -103,13 +154,19 @@ pub struct OtlpArgs {
     #[arg(long, value_name = "URL", env = Variable::ENDPOINT.name(), value_parser = endpoint)]
     #[arg(hide_env_values = true)]
     to: String,
+    #[command(flatten)]
+    selection: SelectionFlags,
+    /// Send each request with the traces of one tenant, and name that tenant in this header, such as X-Scope-OrgID
+    #[arg(long, value_name = "NAME", value_parser = otlp::tenant_header_name)]
+    tenant_header: Option<otlp::HeaderName>,
     /// The transport
     #[arg(long, value_enum, default_value_t = Protocol::Grpc, env = Variable::PROTOCOL.name(), ignore_case = true)]
     protocol: Protocol,
     /// How to compress requests
     #[arg(long, value_enum, default_value_t = Compression::None, env = Variable::COMPRESSION.name(), ignore_case = true)]
     compression: Compression,
-    /// The name under which the store keeps this exporter's checkpoint [default: the URL's HOST-PORT]
+    /// The name under which the store keeps this exporter's checkpoint [default: the URL's HOST-PORT, and a suffix
+    /// for --class or --where]
     #[arg(long, value_parser = name)]
     name: Option<String>,
     /// Say that the checkpoint's backend is this one, although other copies reach it by another host or client certificate,
@@ -194,7 +251,7 @@ async fn release(ReleaseArgs { store, name }: ReleaseArgs) -> Result<()> {
 }
 
 async fn to_kafka(args: KafkaArgs) -> Result<()> {
-    let Address { brokers, topic } = args.to;
+    let (Address { brokers, topic }, selection) = (args.to, args.selection.selection()?);
     let mut client = kafka::ClientConfig::new();
     let properties = args.config.properties()?.for_librdkafka()?;
     properties.iter().for_each(|(name, value)| _ = client.set(name, value));
@@ -211,6 +268,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         name: args.name.unwrap_or_else(|| topic.clone()),
         is_name_chosen,
         topic,
+        selection,
         shares: args.shares.count,
         may_interleave: args.interleave,
         format: args.format,
@@ -272,8 +330,13 @@ impl OtlpArgs {
             }
             (given, _) => given.unwrap_or(TIMEOUT_DEFAULT),
         };
+        let selection = self.selection.selection()?;
         Ok(otlp::Settings {
-            name: self.name.clone().unwrap_or_else(|| host_and_port(&self.to)),
+            name: self
+                .name
+                .clone()
+                .unwrap_or_else(|| host_and_port(&self.to) + &name_suffix(&selection)),
+            selection,
             is_name_chosen: self.name.is_some(),
             is_same_backend: self.same_backend,
             target: otlp::Target {
@@ -282,6 +345,7 @@ impl OtlpArgs {
                 is_gzipped: self.compression == Compression::Gzip,
                 protocol: self.protocol.into(),
                 headers: headers.with_context(|| write_as(Variable::HEADERS, "a=1,b=2"))?,
+                tenant_header: self.tenant_header.clone(),
                 authority_pem: authority_pem?,
                 identity_pem: certificate?.zip(key?),
                 timeout,

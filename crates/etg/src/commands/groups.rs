@@ -29,6 +29,9 @@ pub struct Args {
     /// Only the failures in this service, or in calls to it. `*` is a wildcard. May be repeated
     #[arg(long, value_name = "NAME")]
     service: Vec<String>,
+    /// Only the failures of this tenant. Traces without the tenant attribute have the tenant `none`
+    #[arg(long, value_name = "NAME")]
+    tenant: Option<String>,
     #[command(flatten)]
     mute: MuteFlag,
     /// Print JSON, as /api/etg/groups does, with the differences of the surging groups
@@ -63,8 +66,9 @@ pub async fn run(args: Args) -> Result<()> {
     let saturated = |seconds: u64| u32::try_from(seconds).unwrap_or(u32::MAX);
     let end_second = args.until.map(|nanos| saturated(nanos / 1_000_000_000));
     let period = Period { seconds: saturated(args.last.as_secs()), end_second };
+    let services = args.service.iter().map(|it| Pattern::new(it)).collect();
     let Listing { overview, comparisons, slowness } =
-        server.groups(period, args.service.iter().map(|it| Pattern::new(it)).collect()).await?;
+        server.groups(period, services, args.tenant.map(Into::into)).await?;
     if args.json {
         let mut json = json!(overview);
         for (rank, comparison) in comparisons.iter().enumerate() {
@@ -121,7 +125,11 @@ fn describe(
         None => String::new(),
     };
     let new = if group.is_new { "  new" } else { "" };
-    writeln!(text, "{:>9}  {BOLD}{title}{BOLD:#}{state}{new}", count(group.traces))?;
+    let tenant = Some(&group.group.tenant).filter(|it| !it.is_none());
+    let tenant = tenant
+        .map(|it| format!("  in {}", sanitize(it.name(), TEXT_CHARS_MAX)))
+        .unwrap_or_default();
+    writeln!(text, "{:>9}  {BOLD}{title}{BOLD:#}{tenant}{state}{new}", count(group.traces))?;
     if let Some(rate) = group.failure_rate {
         writeln!(text, "{:11}{rate}", "")?;
     }

@@ -146,6 +146,7 @@ fn target(url: &str, protocol: Protocol) -> Result<Target> {
         .map(|option| variable(option).map(read).transpose());
     let headers = parse_headers(&variable("HEADERS").unwrap_or_default());
     Ok(Target {
+        tenant_header: None,
         endpoint: url.into(),
         has_path: false,
         is_gzipped: variable("COMPRESSION").is_some_and(|it| it == "gzip"),

@@ -47,7 +47,6 @@ pub use self::settings::Settings;
 use self::topics::Topics;
 use self::transaction_size::TransactionSize;
 use crate::claim::Claim;
-use crate::count::Count;
 use crate::health::ShareHealth;
 use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Ready, Sizes, Source};
@@ -97,9 +96,10 @@ pub async fn run(
     let yields_name = !settings.is_name_chosen && expected.contains(&name);
     // This keeps the traces of the shares that have not begun.
     Pin::register(store, manifest, &settings.name, Share::WHOLE).await?;
-    let shares = (Claim::new(store, name), settings.shares);
+    let (shares, selection) =
+        ((Claim::new(store, name), settings.shares), settings.selection.clone());
     let export = async move |job: &Job| export(job, settings.clone(), yields_name).await;
-    sharing::run((store, manifest), shares, health, export).await
+    sharing::run((store, manifest, selection), shares, health, export).await
 }
 
 /// Exports one share. This blocks the thread while it waits for Kafka.
@@ -109,10 +109,7 @@ async fn export(job: &Job, settings: Settings, yields_name: bool) -> Result<Ende
     let (checkpoints, standby_backoff) =
         (Checkpoints::new(&settings, manifest.output_id(), *share), settings.takeover);
     let pin = Pin::register(store, manifest, &settings.name, *share).await?;
-    health.set_position(&Position {
-        passed: Count::of_share(pin.position.passed, *share),
-        ..pin.position
-    });
+    health.set_position(&Position { passed: job.source.own(pin.position.passed), ..pin.position });
     let mut exporter = Exporter {
         job,
         settings,
@@ -286,6 +283,7 @@ impl Exporter<'_> {
                 filled.inspect_err(|_| adapt(false))?;
             let checkpoint = Committed::At(Progress { position, partitions });
             self.checkpoints.send(session, &checkpoint).inspect_err(|_| adapt(false))?;
+            retry_while_unavailable(async || source.router.chosen.save().await).await?;
             let logging = position.loss.delay_exit(logged_loss).await;
             let committed = session.commit();
             adapt(committed.is_ok());
@@ -322,6 +320,9 @@ impl Exporter<'_> {
         // A share that has run before keeps its division, also if Kafka has lost the mark of that.
         let division = stored.as_ref().map(|it| it.progress.partitions);
         let found = self.checkpoints.recover(session)?;
+        if let Some(Committed::At(progress)) = &found {
+            self.check_selection(progress, stored.as_ref())?;
+        }
         let progress = match receipt::reconcile(&self.settings, found, &mut stored)? {
             Some(Committed::At(progress)) => progress,
             Some(Committed::Divided { .. }) => return Ok(None),
@@ -357,6 +358,26 @@ impl Exporter<'_> {
                 progress: Progress { position: checked?, ..progress },
                 last_records,
             })),
+        }
+    }
+
+    /// Fails if the `committed` checkpoint is that of another export to the same topic, which selects other traces. An export
+    /// with a name of its own may change its selection, and its `receipt` shows that the checkpoint is its own.
+    fn check_selection(
+        &self,
+        committed: &Progress,
+        receipt: Option<&Receipt>,
+    ) -> Result<(), ExportError> {
+        let (Settings { topic, selection, is_name_chosen, .. }, found) =
+            (&self.settings, committed.position.selection);
+        let is_own =
+            *is_name_chosen && receipt.is_some_and(|it| it.progress.position.selection == found);
+        match found.is_none_or(|it| it == selection.hash()) || is_own {
+            true => Ok(()),
+            false => Err(ExportError::Refused(format!(
+                "{topic} has an export with another --class or --where; give this one a topic of its own, or the --name of \
+                 that export to go on from its checkpoint"
+            ))),
         }
     }
 

@@ -5,6 +5,8 @@ use std::time::Duration;
 use etg_span::Format;
 use rdkafka::ClientConfig;
 
+use crate::Selection;
+
 /// Where and how to export.
 #[derive(Clone)]
 pub struct Settings {
@@ -12,6 +14,8 @@ pub struct Settings {
     pub client: ClientConfig,
     /// The topic for the traces, which must exist.
     pub topic: String,
+    /// Which traces to send.
+    pub selection: Selection,
     /// The name under which the store knows this exporter.
     pub name: String,
     /// Whether the user has chosen that name, and so lets this export take it from one to another cluster.

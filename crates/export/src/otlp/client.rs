@@ -5,15 +5,21 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use etg_core::Tenant;
+use futures::{StreamExt, stream};
+use http::{HeaderMap, HeaderName};
 
 use super::outcome::Outcome;
 use super::pause::Pause;
 use super::target::{Protocol, Target};
-use super::{grpc, http as over_http};
+use super::{grpc, http as over_http, tenant_header};
 use crate::ExportError;
 
 /// A request that fails after this long has [stalled](Attempt::has_stalled), also if the timeout is longer.
 const STALL_TIME: Duration = Duration::from_secs(5);
+
+/// The requests for the tenants of one batch are sent so many at a time.
+const TENANTS_AT_ONCE: usize = 16;
 
 /// A clone that is made before the first request gets a gRPC connection of its own.
 #[derive(Clone)]
@@ -24,6 +30,7 @@ pub struct Client {
     /// Whether any of those attempts was accepted.
     pub has_accepted: Arc<AtomicBool>,
     stall_time: Duration,
+    tenant_header: Option<HeaderName>,
 }
 
 #[derive(Clone)]
@@ -59,6 +66,7 @@ impl Client {
             pause: Pause::default(),
             has_accepted: Arc::default(),
             stall_time: STALL_TIME.min(target.timeout),
+            tenant_header: target.tenant_header.clone(),
         })
     }
 
@@ -74,17 +82,49 @@ impl Client {
         }
     }
 
-    pub async fn send(&mut self, body: Bytes) -> Outcome {
-        match &mut self.transport {
-            Transport::Grpc(client) => client.send(body).await,
-            Transport::Http(client) => client.send(body).await,
+    /// Whether a request may have the traces of only one tenant.
+    pub fn names_tenants(&self) -> bool {
+        self.tenant_header.is_some()
+    }
+
+    /// Sends the `body` with the traces of a `tenant`.
+    pub async fn send(&mut self, body: Bytes, tenant: &Tenant) -> Outcome {
+        let header = self.tenant_header.clone().map(|it| (it, tenant_header::value_of(tenant)));
+        let outcome = match &mut self.transport {
+            Transport::Grpc(client) => client.send(body, HeaderMap::from_iter(header)).await,
+            Transport::Http(client) => client.send(body, HeaderMap::from_iter(header)).await,
+        };
+        match outcome {
+            // Any sender can name a tenant that the backend does not know, and that must not stop the others.
+            Outcome::Refused(reason) if self.names_tenants() => {
+                Outcome::Foreign(format!("{reason}, for the tenant {:?}", tenant.name()))
+            }
+            outcome => outcome,
         }
     }
 
+    /// Makes an [attempt](Self::attempt) with each of the `bodies`, side by side.
+    pub async fn attempt_all(&mut self, bodies: Vec<(Tenant, Bytes)>) -> Vec<Attempt> {
+        if let [(tenant, body)] = &bodies[..] {
+            return vec![self.attempt(body.clone(), tenant).await];
+        } else if let Transport::Grpc(client) = &mut self.transport {
+            client.channel();
+        }
+        let attempts = Vec::from_iter(bodies.into_iter().map(|(tenant, body)| {
+            let mut client = self.clone();
+            async move { client.attempt(body, &tenant).await }
+        }));
+        let attempts: Vec<_> = stream::iter(attempts).buffered(TENANTS_AT_ONCE).collect().await;
+        if attempts.iter().any(|it| it.has_stalled) {
+            self.disconnect();
+        }
+        attempts
+    }
+
     /// As [`Self::send`], but it also notes a pause, and tells whether the request has stalled.
-    pub async fn attempt(&mut self, body: Bytes) -> Attempt {
+    pub async fn attempt(&mut self, body: Bytes, tenant: &Tenant) -> Attempt {
         let began = Instant::now();
-        let outcome = self.send(body).await;
+        let outcome = self.send(body, tenant).await;
         if let Outcome::Retry { after, .. } = outcome {
             self.pause.extend(after);
         }

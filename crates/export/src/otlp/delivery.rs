@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use etg_core::Tenant;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
@@ -22,7 +23,7 @@ use tracing::warn;
 
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::client::{Attempt, Client};
-use super::in_flight::REQUESTS_MAX;
+use super::in_flight::{REQUESTS_MAX, is_accepted};
 use super::outcome::Outcome;
 use super::pause::Pause;
 use super::rejections::{Rejections, describe};
@@ -65,7 +66,7 @@ pub struct Leftover<'a, T> {
 }
 
 /// Requests, with the next one last. Those that were sent already have their result.
-type Stack<'a, T> = Vec<(Request<'a, T>, Option<Attempt>)>;
+pub type Stack<'a, T> = Vec<(Request<'a, T>, Option<Attempt>)>;
 
 /// What became of the requests for one batch.
 #[derive(Default)]
@@ -157,15 +158,14 @@ impl Delivery {
         Self { leader_pause: self.leader_pause.clone(), requests: self.requests.clone(), ..new }
     }
 
-    /// Sends `request`, and returns what the backend has not accepted of it. If it was sent already, `answer` stands
-    /// for the first attempt.
-    pub async fn deliver<'a, T: Spans>(
-        &mut self,
-        request: Request<'a, T>,
-        origin: Origin,
-        answer: Option<Attempt>,
-    ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
-        self.deliver_all(vec![(request, answer)], origin).await
+    /// The requests in which the spans of `request` are sent at first, with the `answers` of those that were sent already.
+    pub fn divide<'a, T: Spans>(
+        &self,
+        request: &Request<'a, T>,
+        answers: Vec<Option<Attempt>>,
+    ) -> Stack<'a, T> {
+        let answers = answers.into_iter().chain(std::iter::repeat_with(|| None));
+        request.divided(self.client.names_tenants()).into_iter().zip(answers).collect()
     }
 
     /// As [`Self::deliver`], but in so many `groups`, for spans that have stalled when they were sent together.
@@ -176,30 +176,30 @@ impl Delivery {
         groups: usize,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
         let groups = self.scatter(&request, groups).await;
-        self.deliver_all(groups, origin).await
+        self.deliver(groups, origin).await
     }
 
-    /// Sends the traces of `request` in `count` groups, side by side, but for groups that are too large. The result has the accepted
-    /// groups on top, so that no run of refusals leaves them over.
+    /// Sends the traces of `request` in `count` groups, side by side, but for groups that are too large.
     async fn scatter<'a, T: Spans>(
         &mut self,
         request: &Request<'a, T>,
         count: usize,
     ) -> Stack<'a, T> {
         self.client.disconnect();
-        let mut groups = Vec::from_iter(request.groups(count).into_iter().map(|it| (it, None)));
+        let groups = request.groups(count);
+        let mut groups = Vec::from_iter(groups.iter().flat_map(|it| self.divide(it, Vec::new())));
         let (this, mut unsent) = (&*self, 0..groups.len());
         let (mut in_flight, mut in_flight_max) = (FuturesUnordered::new(), FIRST_GROUPS);
         loop {
             while in_flight.len() < in_flight_max
                 && let Some(place) = unsent.next()
             {
-                let body = groups[place].0.encode();
+                let (body, tenant) = (groups[place].0.encode(), groups[place].0.tenant());
                 if body.len() <= this.size_limit.bytes() {
                     in_flight.push(async move {
                         let _permit = this.requests.acquire().await;
                         this.await_end_of_pause().await;
-                        (place, this.client.clone().attempt(body.into()).await)
+                        (place, this.client.clone().attempt(body.into(), tenant).await)
                     });
                 }
             }
@@ -208,16 +208,19 @@ impl Delivery {
             groups[place].1 = Some(attempt);
         }
         groups.reverse();
-        groups.sort_by_key(|it| it.1.as_ref().is_some_and(|it| it.outcome.failure().is_none()));
+        groups.sort_by_key(|it| is_accepted(&it.1));
         groups
     }
 
-    async fn deliver_all<'a, T: Spans>(
+    /// Sends the `unsent` requests, and returns what the backend has not accepted of them. An answer stands for the first attempt.
+    pub async fn deliver<'a, T: Spans>(
         &mut self,
         mut unsent: Stack<'a, T>,
         origin: Origin,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
         let (mut failed, mut tally, mut refusals_in_a_row) = (Vec::new(), Tally::default(), 0);
+        // No run of refusals may leave a request over that was accepted.
+        unsent.sort_by_key(|it| is_accepted(&it.1));
         while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
             && let Some((request, answer)) = unsent.pop()
         {
@@ -226,7 +229,7 @@ impl Delivery {
             if answer.is_some() || body.len() <= self.size_limit.bytes() || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
                 let Attempt { outcome, has_stalled } =
-                    self.send(|| Bytes::clone(&body), answer, is_first).await;
+                    self.send((|| Bytes::clone(&body), request.tenant()), answer, is_first).await;
                 match outcome {
                     Outcome::Refused(_) => return Err(self.refusal()),
                     Outcome::TooLarge(reason) if halves.is_some() => {
@@ -388,7 +391,7 @@ impl Delivery {
     /// request of a batch is also repeated once if the backend asks for that.
     async fn send(
         &mut self,
-        body: impl Fn() -> Bytes,
+        (body, tenant): (impl Fn() -> Bytes, &Tenant),
         mut answer: Option<Attempt>,
         mut may_repeat: bool,
     ) -> Attempt {
@@ -399,7 +402,7 @@ impl Delivery {
                 None => {
                     let _permit = self.requests.acquire().await;
                     self.await_end_of_pause().await;
-                    self.client.attempt(body()).await
+                    self.client.attempt(body(), tenant).await
                 }
             };
             let Some(reason) = attempt.outcome.failure() else {

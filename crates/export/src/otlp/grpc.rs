@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures::stream;
+use http::HeaderMap;
 use http::uri::PathAndQuery;
 use http_body::Frame;
 use http_body_util::StreamBody;
@@ -34,7 +35,7 @@ pub struct Client {
     /// At first it is that for traces.
     pub method: &'static str,
     channel: Option<Channel>,
-    metadata: MetadataMap,
+    headers: HeaderMap,
     timeout: Duration,
     is_gzipped: bool,
 }
@@ -53,15 +54,19 @@ impl Client {
             }
             endpoint = endpoint.tls_config(tls)?;
         }
-        let metadata = MetadataMap::from_headers(target.headers.clone());
         Ok(Self {
             endpoint,
             method: METHOD,
             channel: None,
-            metadata,
+            headers: target.headers.clone(),
             timeout: target.timeout,
             is_gzipped: target.is_gzipped,
         })
+    }
+
+    /// Its connection, which later clones share.
+    pub fn channel(&mut self) -> &Channel {
+        self.channel.get_or_insert_with(|| self.endpoint.connect_lazy())
     }
 
     /// Makes the next request open a new connection.
@@ -69,14 +74,14 @@ impl Client {
         self.channel = None;
     }
 
-    pub async fn send(&mut self, body: Bytes) -> Outcome {
-        let channel = self.channel.get_or_insert_with(|| self.endpoint.connect_lazy());
+    pub async fn send(&mut self, body: Bytes, further: HeaderMap) -> Outcome {
+        let channel = self.channel().clone();
         // The client is given an empty message, whose body is then replaced. It would copy a real one, and compress it slowly.
         let message = if self.is_gzipped { gzip(&body).into() } else { body };
         let prefix =
             [&[u8::from(self.is_gzipped)][..], &(message.len() as u32).to_be_bytes()[..]].concat();
         let frames = [prefix.into(), message];
-        let service = channel.clone().map_request(move |request: http::Request<Body>| {
+        let service = channel.map_request(move |request: http::Request<Body>| {
             let frames = frames.clone().map(|it| Ok::<_, Status>(Frame::data(it)));
             request.map(|_| Body::new(StreamBody::new(stream::iter(frames))))
         });
@@ -86,7 +91,10 @@ impl Client {
             grpc = grpc.send_compressed(CompressionEncoding::Gzip);
         }
         let mut grpc = REPLY_ENCODINGS.into_iter().fold(grpc, Grpc::accept_compressed);
-        let request = Request::from_parts(self.metadata.clone(), Extensions::new(), ());
+        let mut headers = self.headers.clone();
+        headers.extend(further);
+        let request =
+            Request::from_parts(MetadataMap::from_headers(headers), Extensions::new(), ());
         let call = async {
             grpc.ready().await?;
             grpc.unary(request, PathAndQuery::from_static(self.method), AsBytes).await

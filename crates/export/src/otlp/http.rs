@@ -56,8 +56,8 @@ impl Client {
         Ok(Self { pool: Mutex::new(pool).into(), target: target.clone().into(), url })
     }
 
-    pub async fn send(&self, body: Bytes) -> Outcome {
-        self.post(body).await.unwrap_or_else(|error| {
+    pub async fn send(&self, body: Bytes, further: HeaderMap) -> Outcome {
+        self.post(body, further).await.unwrap_or_else(|error| {
             // A timeout leaves a connection of HTTP/2 open, and idle ones may lead to the same dead replica.
             if error.is_timeout()
                 && let Ok(pool) = new_pool(&self.target)
@@ -68,8 +68,8 @@ impl Client {
         })
     }
 
-    async fn post(&self, body: Bytes) -> reqwest::Result<Outcome> {
-        let request = self.pool.lock().unwrap().post(self.url.clone());
+    async fn post(&self, body: Bytes, further: HeaderMap) -> reqwest::Result<Outcome> {
+        let request = self.pool.lock().unwrap().post(self.url.clone()).headers(further);
         let request = match self.target.is_gzipped {
             true => request.header(CONTENT_ENCODING, "gzip").body(gzip(&body)),
             false => request.body(body),

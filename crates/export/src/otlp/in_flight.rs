@@ -10,6 +10,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use etg_core::Tenant;
 use etg_store::StoreError;
 use tokio::task::JoinSet;
 
@@ -21,14 +22,14 @@ pub const REQUESTS_MAX: usize = 32;
 /// Beyond so many batches, or the memory for batches, new traces wait for the answer to the oldest request.
 const ENTRIES_MAX: usize = 4_096;
 
-/// A batch as one request, unless it is empty or too large for that.
-pub type Body = Option<Bytes>;
+/// A batch as one request, or as [one for each tenant](super::request::Request::divided). It has none if it is empty or too large.
+pub type Body = Vec<(Tenant, Bytes)>;
 
 /// A batch, and what has become of it.
 pub struct Entry {
     pub ready: Ready<Body>,
-    /// `None` if the batch is still to be sent.
-    pub attempt: Option<Attempt>,
+    /// One for each of its requests. A request without one is still to be sent.
+    pub attempts: Vec<Option<Attempt>>,
     is_awaited: bool,
     /// An earlier request has failed since this one was sent, so its own failure would be no news.
     is_outdated: bool,
@@ -38,12 +39,16 @@ pub struct Entry {
 
 impl Entry {
     fn is_accepted(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|it| it.outcome.failure().is_none())
+        !self.attempts.is_empty() && self.attempts.iter().all(is_accepted)
     }
 
     fn has_stalled(&self) -> bool {
-        self.attempt.as_ref().is_some_and(|it| it.has_stalled)
+        self.attempts.iter().flatten().any(|it| it.has_stalled)
     }
+}
+
+pub fn is_accepted(attempt: &Option<Attempt>) -> bool {
+    attempt.as_ref().is_some_and(|it| it.outcome.failure().is_none())
 }
 
 pub struct InFlight {
@@ -54,7 +59,7 @@ pub struct InFlight {
     /// How many batches were handed on, which is the number of the first entry.
     handed_on: usize,
     /// Each ends with the number of its batch.
-    requests: JoinSet<(usize, Client, Attempt)>,
+    requests: JoinSet<(usize, Client, Vec<Attempt>)>,
     requests_max: usize,
     /// A client that has never connected, and those that have and are idle.
     unused: Client,
@@ -118,25 +123,27 @@ impl InFlight {
     fn send(&mut self, mut ready: Ready<Body>, bytes_max: usize) {
         // The pieces of a trace must arrive in order.
         let may_send = !self.is_within_a_trace && self.unused.pause.is_over();
-        let body = ready.encoded.take().filter(|it| may_send && it.len() <= bytes_max);
-        let (number, is_awaited) = (self.handed_on + self.entries.len(), body.is_some());
-        if let Some(body) = body {
+        let (number, body) =
+            (self.handed_on + self.entries.len(), std::mem::take(&mut ready.encoded));
+        let is_awaited =
+            may_send && !body.is_empty() && body.iter().all(|it| it.1.len() <= bytes_max);
+        if is_awaited {
             let mut client = self.idle.pop().unwrap_or_else(|| self.unused.clone());
             self.requests.spawn(async move {
-                let attempt = client.attempt(body).await;
-                (number, client, attempt)
+                let attempts = client.attempt_all(body).await;
+                (number, client, attempts)
             });
         }
         self.is_within_a_trace = ready.batch.ends_within_a_trace();
         self.end = ready.batch.is_last.then_some(Ok(()));
         self.unaccepted += usize::from(!ready.batch.traces.is_empty());
-        let (attempt, is_outdated, is_overtaken) = Default::default();
-        self.entries.push_back(Entry { ready, attempt, is_awaited, is_outdated, is_overtaken });
+        let (attempts, is_outdated, is_overtaken) = Default::default();
+        self.entries.push_back(Entry { ready, attempts, is_awaited, is_outdated, is_overtaken });
     }
 
-    fn note_answer(&mut self, (number, client, attempt): (usize, Client, Attempt)) {
+    fn note_answer(&mut self, (number, client, attempts): (usize, Client, Vec<Attempt>)) {
         let entry = &mut self.entries[number - self.handed_on];
-        (entry.attempt, entry.is_awaited) = (Some(attempt), false);
+        (entry.attempts, entry.is_awaited) = (attempts.into_iter().map(Some).collect(), false);
         self.idle.push(client);
         if entry.is_accepted() {
             self.unaccepted -= 1;
@@ -157,10 +164,13 @@ impl InFlight {
         }
         self.unaccepted -= 1;
         first.is_overtaken = first.has_stalled() && self.entries.iter().any(Entry::is_accepted);
-        if first.attempt.is_some() && !first.is_overtaken {
+        if !first.attempts.iter().any(is_accepted)
+            && !first.attempts.is_empty()
+            && !first.is_overtaken
+        {
             self.requests_max = 1;
             self.entries.iter_mut().for_each(|entry| entry.is_outdated = true);
-            first.attempt = first.attempt.filter(|_| !first.is_outdated);
+            first.attempts.retain(|_| !first.is_outdated);
         }
         first
     }

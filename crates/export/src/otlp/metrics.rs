@@ -63,7 +63,7 @@ impl MetricsSender {
             MetricsData { resource_metrics }.encode_to_vec()
         };
         while let Some((places, request)) = round.next(encode) {
-            round.take(places, self.client.send(request.into()).await);
+            round.take(places, self.client.send(request.into(), &Default::default()).await);
         }
         self.resume_at = round.resume_at;
         round.result

@@ -27,27 +27,29 @@ mod response;
 mod set_aside;
 mod size_limit;
 mod target;
+mod tenant_header;
 mod variables;
 
 use std::cell::Cell;
-use std::slice;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+pub use ::http::HeaderName;
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use futures::FutureExt;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use self::backlog::{Stretch, backoff};
-use self::client::{Attempt, Client};
-use self::delivery::{Delivery, Origin, Tally, groups_if_overtaken};
-use self::in_flight::{Body, Entry, InFlight};
+use self::client::Client;
+use self::delivery::{Delivery, Origin, Stack, Tally, groups_if_overtaken};
+use self::in_flight::{Body, Entry, InFlight, is_accepted};
 pub use self::losses::Losses;
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
-use self::request::Request;
+use self::request::{Request, Spans};
 pub use self::target::{Protocol, Target, parse_headers};
+pub use self::tenant_header::tenant_header_name;
 pub use self::variables::Variable;
 use crate::claim::{Claim, Identity};
 use crate::loss::Loss;
@@ -55,8 +57,9 @@ use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
+use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
-use crate::{ExportError, Health, large_contexts};
+use crate::{ExportError, Health, Selection};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
@@ -69,6 +72,8 @@ const LAST_REFUSALS_MAX: u32 = 10_000;
 pub struct Settings {
     /// The receiver.
     pub target: Target,
+    /// Which traces to send.
+    pub selection: Selection,
     /// The name under which the checkpoint is kept in the store.
     pub name: String,
     /// Whether the user has chosen the name, and so says that its checkpoint is this export's. Otherwise a
@@ -146,12 +151,13 @@ pub async fn run(
     let (noted, name) = (losses.clone(), shares.0.name.clone());
     // An acceptance shows that the address is right for the whole process, whichever shares it runs later.
     let has_accepted = Arc::default();
+    let selection = settings.selection.clone();
     let export = async move |job: &Job| {
         let mut client = Client::new(&settings.target)?;
         client.has_accepted = Arc::clone(&has_accepted);
         export(job, client, &settings, &noted).await
     };
-    sharing::run((store, manifest), shares, health, export).await?;
+    sharing::run((store, manifest, selection), shares, health, export).await?;
     let losses = Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() };
     Ok(retry_while_unavailable(async || losses.and_recorded(store, &name).await).await?)
 }
@@ -165,15 +171,20 @@ async fn claim(
     let mut claim = Claim::new(store, ExporterName::Otlp(settings.name.clone()));
     claim.accepts_any_peer = settings.is_same_backend;
     let target = &settings.target;
-    let identity =
-        Identity { target: target.identity(manifest.id), peer: target.peer(manifest.id) };
+    // Two processes that select different traces must not share a checkpoint either. The lower half stands for the query.
+    let selection = settings.selection.hash() & !u32::from(u16::MAX);
+    let identity = Identity {
+        target: target.identity(manifest.id) ^ selection,
+        peer: target.peer(manifest.id),
+    };
     let fingerprint = target.fingerprint(manifest.id);
     let holder = retry_while_unavailable(async || claim.holder().await).await?;
     let begun =
         retry_while_unavailable(async || Progress::targets_begun(store, &claim.name).await).await?;
     // An earlier release moves the checkpoints to a new target and leaves the holder. So the holder counts only for what
     // the checkpoints cannot tell.
-    let has_another_query = holder.is_some_and(|it| target.differs_only_by_query(it, manifest.id));
+    let has_another_query =
+        holder.is_some_and(|it| target.differs_only_by_query(it ^ selection, manifest.id));
     let has_other_peer =
         retry_while_unavailable(async || claim.has_other_peer(identity).await).await?;
     if begun.iter().any(|&it| it != fingerprint || has_another_query || has_other_peer) {
@@ -189,7 +200,10 @@ async fn claim(
             settings.name
         )));
     }
-    if has_other_peer || holder.is_some_and(|it| it != identity.target) {
+    // A request without spans has no tenant to name.
+    if (has_other_peer || holder.is_some_and(|it| it != identity.target))
+        && target.tenant_header.is_none()
+    {
         probe::await_admission(Client::new(target)?).await?;
     }
     retry_while_unavailable(async || claim.take(identity).await).await?;
@@ -256,14 +270,17 @@ async fn export(
     Ok(Ended::Finished)
 }
 
-/// A batch as one request, unless it is empty or far over `bytes_max`.
-fn encode(batch: &Batch, bytes_max: usize) -> Body {
-    let bytes = batch.bytes;
-    (1..2 * bytes_max).contains(&bytes).then(|| {
+/// The requests of a batch, unless it is empty or far over `bytes_max`.
+fn encode(batch: &Batch, bytes_max: usize, by_tenant: bool) -> Body {
+    let whole = Request::of(&batch.traces, 0).filter(|_| batch.bytes < 2 * bytes_max);
+    let requests = whole.map(|it| it.divided(by_tenant)).unwrap_or_default();
+    let encode = |request: &Request| {
+        let bytes = batch.bytes.min(request.whole_bytes());
         let mut body = Vec::with_capacity(bytes + bytes / 16);
-        large_contexts::encode(batch.traces.iter().map(|it| (it, it.spans())), &mut body);
-        body.into()
-    })
+        Spans::encode(&request.parts, &mut body);
+        (request.tenant().clone(), body.into())
+    };
+    requests.iter().map(encode).collect()
 }
 
 impl Exporter<'_> {
@@ -271,28 +288,22 @@ impl Exporter<'_> {
     /// share is given up before that.
     async fn follow(&mut self, client: Client) -> Result<bool, ExportError> {
         let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
-        let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes);
+        let by_tenant = client.names_tenants();
+        let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes, by_tenant);
         let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
         let mut in_flight = InFlight::new(batches, client, health.clone());
         while !self.job.is_given_up() || in_flight.drains() {
-            let Entry { ready, attempt, is_overtaken, .. } =
+            let Entry { ready, attempts, is_overtaken, .. } =
                 in_flight.next(self.delivery.allowed_bytes()).await?;
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                let groups = groups_if_overtaken(&request);
-                if is_overtaken
-                    && set_aside::fits(&request)
-                    && self.set_aside.add(slice::from_ref(&request), groups).await.is_ok()
-                {
-                    let reason = attempt.as_ref().and_then(|it| it.outcome.failure());
-                    let traces = request.parts.len();
-                    warn!(
-                        "{traces} traces will be sent again later: {}",
-                        reason.unwrap_or_default()
-                    );
-                } else {
-                    let tally = self.deliver(request, Origin::New, attempt).await?;
+                let mut requests = self.delivery.divide(&request, attempts);
+                if is_overtaken && set_aside::fits(&request) {
+                    self.set_overtaken_aside(&mut requests, groups_if_overtaken(&request)).await;
+                }
+                if !requests.is_empty() {
+                    let tally = self.deliver(&request, requests, Origin::New).await?;
                     rest = self.delivery.rest(&tally);
                 }
             }
@@ -316,16 +327,28 @@ impl Exporter<'_> {
         self.save().await.map(|()| false)
     }
 
-    /// Sends `request`. What the backend does not accept goes into the backlog, or is set aside if it fails by itself
+    /// Takes those of the `requests` out that were not accepted, if they can be set aside, to be sent in so many `groups`.
+    async fn set_overtaken_aside(&self, requests: &mut Stack<'_, ExportedTrace>, groups: usize) {
+        let failed = requests.iter().filter(|it| !is_accepted(&it.1));
+        let reason = failed.clone().find_map(|it| it.1.as_ref()?.outcome.failure());
+        let failed = Vec::from_iter(failed.map(|it| Request { parts: it.0.parts.clone(), ..it.0 }));
+        if self.set_aside.add(&failed, groups).await.is_ok() {
+            let traces: usize = failed.iter().map(|it| it.parts.len()).sum();
+            warn!("{traces} traces will be sent again later: {}", reason.unwrap_or_default());
+            requests.retain(|it| is_accepted(&it.1));
+        }
+    }
+
+    /// Sends the `requests` into which `request` was divided. What the backend does not accept goes into the backlog, or is set aside if it fails by itself
     /// while the backend has shown that it works: by accepting other spans of the request, or any later ones.
-    async fn deliver(
+    async fn deliver<'t>(
         &mut self,
-        request: Request<'_>,
+        request: &Request<'t>,
+        requests: Stack<'t, ExportedTrace>,
         origin: Origin,
-        answer: Option<Attempt>,
     ) -> Result<Tally, ExportError> {
         let (sent, Progress { spans_read, backlog, .. }) = (request.stretch(), &mut self.progress);
-        let (tally, leftover) = self.delivery.deliver(request, origin, answer).await?;
+        let (tally, leftover) = self.delivery.deliver(requests, origin).await?;
         let later_spans = spans_read.saturating_sub(sent.spans_before + sent.spans);
         let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
         let is_set_aside = !leftover.failed.is_empty()
@@ -334,9 +357,10 @@ impl Exporter<'_> {
             && self.set_aside.add(&leftover.failed, tally.next_groups()).await.is_ok();
         if !is_set_aside {
             let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };
-            leftover.failed.iter().for_each(|it| backlog.insert(it.stretch().postponed(failures)));
+            let failed = request.stretches_of(&leftover.failed).into_iter();
+            failed.for_each(|it| backlog.insert(it.postponed(failures)));
         }
-        leftover.untried.iter().for_each(|request| backlog.insert(request.stretch()));
+        request.stretches_of(&leftover.untried).into_iter().for_each(|it| backlog.insert(it));
         if origin != Origin::New && tally.refused == 0 {
             backlog.resume_after(&sent);
         }
@@ -437,7 +461,8 @@ impl Exporter<'_> {
             None => {}
         }
         let Some(request) = request else { return Ok(Tally::default()) };
-        self.deliver(request, Origin::Backlog(stretch.failures), None).await
+        let requests = self.delivery.divide(&request, Vec::new());
+        self.deliver(&request, requests, Origin::Backlog(stretch.failures)).await
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
@@ -462,6 +487,7 @@ impl Exporter<'_> {
             _ = losses::record(job).await;
         }
         delivery.rejections.save(&registration.log).await?;
+        retry_while_unavailable(async || source.router.chosen.save().await).await?;
         let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
         let logging = progress.position.loss.delay_exit(*logged_loss).await;
         while registration.saved.as_ref() != Some(progress) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use etg_core::Tenant;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -22,7 +23,7 @@ const RETRIES_MAX: u32 = 10;
 pub async fn await_admission(mut client: Client) -> Result<(), ExportError> {
     let mut retries = 0;
     for attempt in 0.. {
-        let reason = match client.send(Bytes::from_static(NO_SPANS)).await {
+        let reason = match client.send(Bytes::from_static(NO_SPANS), &Tenant::default()).await {
             Outcome::Refused(reason) | Outcome::Foreign(reason) => {
                 return Err(ExportError::Refused(format!("the receiver answered {reason}")));
             }

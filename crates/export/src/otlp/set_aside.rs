@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use etg_core::Tenant;
 use etg_store::{CheckpointLog, CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -43,15 +44,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Spans for CopiedTrace {
     fn trace_id(&self) -> String {
-        self.0.clone()
+        self.id.clone()
+    }
+
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
     }
 
     fn count(&self) -> usize {
-        self.1.len()
+        self.spans.len()
     }
 
     fn encode(parts: &[(&Self, Range<usize>)], request: &mut Vec<u8>) {
-        let spans = parts.iter().flat_map(|(trace, spans)| &trace.1[spans.clone()]);
+        let spans = parts.iter().flat_map(|(trace, spans)| &trace.spans[spans.clone()]);
         spans.for_each(|span| request.extend_from_slice(span));
     }
 }
@@ -172,9 +177,13 @@ impl Queue {
                 let mut span = Vec::new();
                 Spans::encode(&[(*trace, number..number + 1)], &mut span);
                 bytes += span.len();
-                match traces.last_mut().filter(|last| last.0 == trace.trace_id()) {
-                    Some(last) => last.1.push(span),
-                    None => traces.push((trace.trace_id(), vec![span])),
+                match traces.last_mut().filter(|last| last.id == trace.trace_id()) {
+                    Some(last) => last.spans.push(span),
+                    None => traces.push(CopiedTrace {
+                        id: trace.trace_id(),
+                        tenant: trace.tenant().clone(),
+                        spans: vec![span],
+                    }),
                 }
             }
         }
@@ -277,7 +286,7 @@ impl Queue {
             }
             Err(error) => return Err(error.into()),
         };
-        let bytes = traces.iter().flat_map(|trace| &trace.1).map(Vec::len).sum();
+        let bytes = traces.iter().flat_map(|trace| &trace.spans).map(Vec::len).sum();
         self.sending.borrow_mut().insert(object.clone(), bytes);
         let [mut kept, untried] = split(&traces, tried).map(Vec::from_iter);
         let (mut tally, mut unsent) = (Tally::default(), Vec::new());
@@ -285,7 +294,7 @@ impl Queue {
             let origin = Origin::SetAside(failures);
             let leftover;
             (tally, leftover) = match groups {
-                1 => delivery.deliver(request, origin, None).await?,
+                1 => delivery.deliver(delivery.divide(&request, Vec::new()), origin).await?,
                 _ => delivery.deliver_scattered(request, origin, groups).await?,
             };
             kept.extend(leftover.failed);

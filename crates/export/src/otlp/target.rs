@@ -30,6 +30,8 @@ pub struct Target {
     pub protocol: Protocol,
     /// Sent with every request.
     pub headers: HeaderMap,
+    /// If set, each request has the traces of one tenant, and names that in this header.
+    pub tenant_header: Option<HeaderName>,
     /// The certificates to trust in place of the system's, as PEM.
     pub authority_pem: Option<Vec<u8>>,
     /// Our own certificate and its key, as PEM.

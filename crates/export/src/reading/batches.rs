@@ -44,7 +44,7 @@ impl<T: Send + 'static> Batches<T> {
         spawn_blocking(move || {
             runtime.block_on(async {
                 tokio::select! {
-                    _ = fill(&sender, follower, budget, encode) => {}
+                    _ = fill(&sender, follower.await, budget, encode) => {}
                     () = sender.closed() => {}
                 }
             });

@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use etg_core::{Export, WindowId};
+use etg_core::{Export, TraceNotes};
 use etg_otlp::Encoder;
 use etg_policy::Threshold;
 use etg_span::TraceId;
-use etg_span::otlp::Facts;
 use etg_store::{Checkpoint, Element, PageContexts, StoreError, StoredPage};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::Source;
 use crate::content::{ContentWriter, Context};
-use crate::trace::ExportedTrace;
+use crate::routing::{Course, Courses};
+use crate::trace::{ExportedTrace, trace_id};
 use crate::trace_state;
 
 /// Traces are passed on once they take this much memory.
@@ -42,11 +42,10 @@ enum Stop {
 }
 
 /// Starts to cut `page` into pieces of at most `piece_bytes`. A larger span is a piece by itself.
-/// `sampled_from` is as in a [`Position`](crate::position::Position).
 pub fn start(
     source: &Source,
     page: StoredPage,
-    sampled_from: WindowId,
+    courses: Courses,
     piece_bytes: usize,
 ) -> Receiver<Chunk> {
     let (chunks, receiver) = mpsc::channel(page.content_bytes() as usize / CHUNK_BYTES + 1);
@@ -56,7 +55,7 @@ pub fn start(
             encoder: Encoder::new(source.manifest.input, page.plan().rules_as_planned()).into(),
             source: &source,
             page: &page,
-            sampled_from,
+            courses,
             piece_bytes,
             chunks,
             state: State::default(),
@@ -71,7 +70,7 @@ pub fn start(
 struct Cutter<'a> {
     source: &'a Source,
     page: &'a StoredPage,
-    sampled_from: WindowId,
+    courses: Courses,
     piece_bytes: usize,
     encoder: Arc<Encoder>,
     chunks: Sender<Chunk>,
@@ -84,8 +83,7 @@ struct Trace {
     id: TraceId,
     /// Set if it is in the share, and is exported.
     threshold: Option<Threshold>,
-    /// As [`ExportedTrace::is_continuation`].
-    is_continuation: bool,
+    course: Course,
 }
 
 #[derive(Default)]
@@ -93,6 +91,9 @@ struct State {
     /// How many spans the page has had so far.
     spans: u64,
     trace: Option<Trace>,
+    /// Those of that trace, and those of every trace without notes.
+    notes: Option<Arc<TraceNotes>>,
+    no_notes: Arc<TraceNotes>,
     /// The last span that has got a threshold.
     rewritten: Vec<u8>,
     writer: ContentWriter,
@@ -136,12 +137,16 @@ impl Cutter<'_> {
         };
         let trace = match self.state.trace {
             Some(trace) => trace,
-            None => self.identify(span, numbers.is_none())?,
+            None => self.identify(element)?,
         };
         self.state.trace = Some(trace);
         match trace.threshold {
             None => {}
-            Some(_) if trace.is_continuation && self.page.is_repeated(self.state.spans) => {
+            // A trace that is left out still becomes a piece, so that the checkpoint moves past it.
+            Some(_) if trace.course == Course::LeftOut => self.state.writer.leave_out(),
+            Some(_)
+                if trace.course == Course::Continued && self.page.is_repeated(self.state.spans) =>
+            {
                 self.state.writer.leave_out();
             }
             Some(_) => self.push(trace, span, numbers, contexts)?,
@@ -183,28 +188,23 @@ impl Cutter<'_> {
         Ok(())
     }
 
-    /// The trace that begins with `span`.
-    fn identify(&self, span: &[u8], is_item: bool) -> Result<Trace, StoreError> {
-        let format = self.source.manifest.input;
-        let id = match is_item {
-            true => format.sort_key(span).map(|it| it.0),
-            false => Facts::of(format, span, None).map(|it| it.trace_id),
-        };
-        let id = id.ok_or_else(|| self.page.damaged())?;
-        let notes = self.page.notes(id);
-        let (export, exported_in) = notes.map(|it| (it.export, it.exported_in)).unwrap_or_default();
-        let threshold = match export {
+    /// The trace that begins with this `span`.
+    fn identify(&mut self, span: Element) -> Result<Trace, StoreError> {
+        let id = trace_id(self.source.manifest.input, span).ok_or_else(|| self.page.damaged())?;
+        self.state.notes = self.page.notes(id);
+        let notes = self.state.notes.as_ref().unwrap_or(&self.state.no_notes);
+        let threshold = match notes.export {
             Export::Sent(threshold) if self.source.has_trace(self.page.plan(), id) => {
                 Some(Threshold(threshold))
             }
             _ => None,
         };
-        Ok(Trace { id, threshold, is_continuation: exported_in >= Some(self.sampled_from) })
+        Ok(Trace { id, threshold, course: self.courses.of(id, self.page.section, notes) })
     }
 
     fn end_piece(
         &mut self,
-        Trace { id, is_continuation, threshold }: Trace,
+        Trace { id, course, threshold }: Trace,
         is_last: bool,
     ) -> Result<(), Stop> {
         let (page, state) = (self.page, &mut self.state);
@@ -212,8 +212,9 @@ impl Cutter<'_> {
         state.chunk.push(Cut::Piece(ExportedTrace {
             id,
             section: page.section,
-            is_continuation,
+            is_continuation: course == Course::Continued,
             doubts: page.doubts(id),
+            notes: state.notes.as_ref().unwrap_or(&state.no_notes).clone(),
             start: Checkpoint { window: page.plan().window, shard: page.shard(), spans },
             is_last,
             encoder: trace_state::encoder_for(

@@ -55,9 +55,10 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
+    pub async fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
+        source.router.chosen.resume_at(from.checkpoint.window).await;
         health.set_position(&from);
-        let Position { checkpoint, history, passed, sampled, output_before_min, loss } = from;
+        let Position { checkpoint, history, passed, sampled, output_before_min, loss, .. } = from;
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
         let mut reader =
             Reader::new(&source, output, (checkpoint, history, sampled), sizes.piece_bytes);
@@ -81,8 +82,7 @@ impl Follower {
             if !lost.is_zero()
                 && !self.source.is_done_by_another(WindowId(self.reader.sampled.sent.0 - 1)).await?
             {
-                self.health.count_expired_sampled(lost);
-                self.loss.sampled = self.loss.sampled.with(lost, u64::saturating_add);
+                self.count_expired_sampled(lost);
             }
             let Some(next) = self.skip_if_expired(next).await? else { continue };
             let Next::Page(trace) = next else {
@@ -99,7 +99,9 @@ impl Follower {
         };
         let Reader { history, sampled, output_before_min, .. } = self.reader;
         let Self { passed, loss, .. } = *self;
-        let position = Position { checkpoint, history, passed, sampled, output_before_min, loss };
+        let selection = Some(self.source.router.selection.hash());
+        let position =
+            Position { checkpoint, history, passed, sampled, output_before_min, loss, selection };
         self.health.set_position(&position);
         Ok(Batch {
             traces,
@@ -110,13 +112,24 @@ impl Follower {
         })
     }
 
+    /// Retention has deleted so many sampled traces unread. It is unknown how many of them would have met a condition.
+    fn count_expired_sampled(&mut self, lost: Count) {
+        if self.source.router.selection.condition.is_some() {
+            self.health.count_skipped(None);
+            self.loss.add_uncounted(lost.sum());
+        } else {
+            self.health.count_expired_sampled(lost);
+            self.loss.sampled = self.loss.sampled.with(lost, u64::saturating_add);
+        }
+    }
+
     /// If retention has passed this exporter, counts the loss, skips to the low watermark and returns `None`.
     async fn skip_if_expired<T>(
         &mut self,
         read: Result<T, StoreError>,
     ) -> Result<Option<T>, StoreError> {
         let Err(StoreError::Expired { .. }) = &read else { return read.map(Some) };
-        let Source { store, share, .. } = &self.source;
+        let Source { store, router, .. } = &self.source;
         let (low_watermark, expired) =
             retry_while_unavailable(async || count_expired(store).await).await?;
         // A share has no count of its own, so only the plans can tell that it has missed nothing.
@@ -134,15 +147,14 @@ impl Follower {
                 let lost = expired.with(passed, u64::saturating_sub);
                 loss.skipped = loss.skipped.with(lost, u64::saturating_add);
             } else {
-                loss.uncounted_skips += 1;
-                loss.uncounted_max =
-                    loss.uncounted_max.saturating_add(skipped_max.unwrap_or(u64::MAX));
+                loss.add_uncounted(skipped_max.unwrap_or(u64::MAX));
             }
             if self.passed.is_none() || self.passed != expired {
                 self.reader.sampled.sent = self.reader.sampled.sent.max(low_watermark);
             }
         }
-        self.passed = Count::of_share(expired, *share);
+        self.passed = self.source.own(expired);
+        router.chosen.resume_at(low_watermark).await;
         self.reader.output_before_min = expired.map_or(self.reader.output_before_min, Count::sum);
         self.reader.output.skip_to(low_watermark);
         Ok(None)

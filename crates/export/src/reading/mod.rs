@@ -24,7 +24,9 @@ use tokio::sync::Semaphore;
 pub use self::batches::{Batches, Ready};
 pub use self::follower::{Batch, read_again};
 pub use self::reader::Reader;
+use crate::count::Count;
 use crate::large_contexts::SharedSize;
+use crate::routing::Router;
 use crate::trace::{ExportedTrace, kafka_partition};
 use crate::unavailable::retry_while_unavailable;
 
@@ -59,6 +61,7 @@ pub struct Source {
     /// Set if the shares divide so many partitions of a topic, and not the store's keys.
     pub partitions: Option<u32>,
     pub budget: Budget,
+    pub router: Arc<Router>,
 }
 
 impl Source {
@@ -66,6 +69,16 @@ impl Source {
     pub async fn is_done_by_another(&self, window: WindowId) -> Result<bool, StoreError> {
         let Self { store, exporter, share, .. } = self;
         retry_while_unavailable(async || store.is_exported(exporter, *share, window).await).await
+    }
+
+    /// Whether it has all of the output. The plans count nothing else, so any other source cannot know how much it has missed.
+    pub fn is_whole(&self) -> bool {
+        self.share == Share::WHOLE && self.router.selection.is_everything()
+    }
+
+    /// A `count` of the whole output, if that is its own.
+    pub fn own(&self, count: Option<Count>) -> Option<Count> {
+        count.filter(|_| self.is_whole())
     }
 
     /// The share of the store's keys whose parts must be read.

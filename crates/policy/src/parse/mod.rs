@@ -153,7 +153,10 @@ impl Policies {
         let json: serde_json::Value =
             serde_json::from_str(stored).map_err(|error| error.to_string())?;
         let own = if json[DIALECT.0] == DIALECT.1 { Dialect::Collector } else { Dialect::First };
-        let built = build(&Node::from_json(&json), dialect.unwrap_or(own));
-        Ok(built.map_err(|refusal| refusal.to_string())?.0)
+        Self::of_json(&json, dialect.unwrap_or(own)).map_err(|refusal| refusal.to_string())
+    }
+
+    pub(crate) fn of_json(settings: &serde_json::Value, dialect: Dialect) -> Result<Self> {
+        Ok(build(&Node::from_json(settings), dialect)?.0)
     }
 }

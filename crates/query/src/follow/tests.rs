@@ -275,7 +275,7 @@ impl Model {
             let parts =
                 (sampled_from.0..self.windows).filter(is_shown).count() as u64 * u64::from(SHARDS);
             assert_eq!(
-                survey.sampled.as_ref().map_or(0, |it| it.traces),
+                survey.sampled.first().map_or(0, |it| it.traces),
                 parts * self.sampled_per_part
             );
             for group in &survey.groups {

@@ -63,19 +63,31 @@ fn text(reader: &Reader, survey: &Survey) -> anyhow::Result<String> {
             writeln!(text, "etg_group_failure_ratio{{{}}} {}", labels(it), share.ratio())?;
         }
     }
-    if let Some(slow) = &survey.slow {
+    if !survey.slow.is_empty() {
         let help = "Whether far more traces are slow than usual.";
         writeln!(text, "# HELP etg_slow_surging {help}\n# TYPE etg_slow_surging gauge")?;
-        writeln!(text, "etg_slow_surging {}", u8::from(is_surging(slow)))?;
+    }
+    for slow in &survey.slow {
+        let labels = tenant_label(slow).map(|it| format!("{{{it}}}")).unwrap_or_default();
+        writeln!(text, "etg_slow_surging{labels} {}", u8::from(is_surging(slow)))?;
     }
     Ok(text)
 }
 
-fn labels(Surveyed { id, group, .. }: &Surveyed) -> String {
+fn labels(surveyed @ Surveyed { id, group, .. }: &Surveyed) -> String {
     let [service, operation, peer, cause] =
-        [&group.service, &group.operation, &group.peer, &group.cause]
-            .map(|text| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"));
+        [&group.service, &group.operation, &group.peer, &group.cause].map(|it| escaped(it));
+    let tenant = tenant_label(surveyed).map(|it| format!(",{it}")).unwrap_or_default();
     format!(
-        r#"group="{id}",service="{service}",operation="{operation}",peer="{peer}",cause="{cause}""#
+        r#"group="{id}",service="{service}",operation="{operation}",peer="{peer}",cause="{cause}"{tenant}"#
     )
+}
+
+/// The series of the tenant `none` have no such label.
+fn tenant_label(Surveyed { group, .. }: &Surveyed) -> Option<String> {
+    (!group.tenant.is_none()).then(|| format!(r#"tenant="{}""#, escaped(group.tenant.name())))
+}
+
+fn escaped(value: &str) -> String {
+    value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }

@@ -50,6 +50,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         "connect.js": SCRIPT,
         "failures.js": SCRIPT,
         "group.js": SCRIPT,
+        "tenants.js": SCRIPT,
         "search.js": SCRIPT,
         "matches.js": SCRIPT,
         "slow.js": SCRIPT,

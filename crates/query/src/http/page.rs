@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::response::IntoResponse;
+use etg_core::Tenant;
 use etg_diagnosis::Class;
 use etg_status::{ClusterStatus, Condition, idle_time};
 use etg_trace::{Criteria, Meaning, Pattern};
@@ -29,11 +30,14 @@ pub async fn status(State(app): State<Arc<App>>) -> Result<Json<Value>, ApiError
         Ok(Some((reader.trace_count(), reader.count_of(Class::Dropped), reader.sampled_counts()?)))
     });
     let counts = counts.await?;
+    let tenants =
+        app.read(|_, reader| Ok(Vec::from_iter(reader.tenants().into_iter().cloned()))).await?;
     let (traces, dropped, [slow, others]) = counts.unwrap_or_default();
     Ok(Json(json!({
         "has_store": counts.is_some(),
         "has_caught_up": has_caught_up,
         "traces": traces,
+        "tenants": tenants,
         "dropped_traces": dropped,
         "sampled_traces": slow + others,
         "slow_traces": slow,
@@ -144,6 +148,7 @@ async fn view(app: &App, params: &Pairs) -> Result<View, ApiError> {
         group: params.parsed("group")?,
         incident: params.parsed::<u32>("incident")?.map(i64::from),
         services: patterns("services"),
+        tenant: params.text("tenant").map(Tenant::from),
         muted: [patterns("mute"), all.muted].concat(),
         ..all
     })
@@ -236,5 +241,10 @@ async fn search(app: &App, params: &Pairs) -> Result<Search, ApiError> {
         criteria.id.is_some() || criteria.since_nanos.or(criteria.until_nanos).is_some();
     let seconds = (!has_own_time && start.or(end).is_some())
         .then(|| start.unwrap_or(0)..end.unwrap_or(i64::MAX));
-    Ok(Search { criteria, seconds, ..Search::default() })
+    Ok(Search {
+        criteria,
+        seconds,
+        tenant: params.text("tenant").map(Tenant::from),
+        ..Search::default()
+    })
 }

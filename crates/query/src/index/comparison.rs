@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
+use etg_core::Tenant;
 use etg_diagnosis::{Class, Difference, Features, Group, Incident, Passage, differences};
 use etg_trace::Criteria;
 use serde::Serialize;
@@ -43,6 +44,8 @@ pub(super) struct Compared<'a> {
     pub sample: Sample,
     /// Their group, unless they are slow traces.
     pub group: Option<i64>,
+    /// Their tenant, which the others must have too.
+    pub tenant: &'a Tenant,
     pub incident: Option<Incident>,
     pub loading: Loading,
 }
@@ -60,7 +63,12 @@ impl Compared<'_> {
     fn through_service(&self, seconds: Range<i64>) -> Search {
         let service = Some(self.passage.site().service().into());
         let criteria = Criteria { service, ..Criteria::default() };
-        Search { criteria, seconds: Some(seconds), ..Search::default() }
+        Search {
+            criteria,
+            seconds: Some(seconds),
+            tenant: Some(self.tenant.clone()),
+            ..Search::default()
+        }
     }
 
     /// The error traces of the other groups that have passed through the service.
@@ -118,12 +126,15 @@ impl Reader {
             passage.get_or_insert_with(|| Passage::to(trace, trace.origin_index()));
             Some(Features::of_origin(trace))
         })?;
-        let Some(passage) = &passage else { return Ok(Comparison::default()) };
+        let Some((passage, tally)) = passage.as_ref().zip(self.groups.get(&group)) else {
+            return Ok(Comparison::default());
+        };
         self.compare_at(&Compared {
             survey,
             passage,
             sample,
             group: Some(group),
+            tenant: &tally.group.tenant,
             incident,
             loading,
         })
@@ -186,7 +197,9 @@ impl Reader {
         found: &mut Vec<Difference>,
     ) -> Result<()> {
         let (groups, seconds) = (these.survey.groups.iter(), these.sampled_seconds());
-        let rivals = groups.filter(|it| Some(it.id) != these.group).flat_map(|it| &it.incidents);
+        let rivals =
+            groups.filter(|it| Some(it.id) != these.group && it.group.tenant == *these.tenant);
+        let rivals = rivals.flat_map(|it| &it.incidents);
         let rivals =
             rivals.filter(|it| it.start_second < seconds.end && it.end_second > seconds.start);
         if let Some(start) = rivals.map(|it| it.start_second).min().filter(|_| !found.is_empty()) {

@@ -1,9 +1,11 @@
 //! The overview of failures: the groups in a period, with exact counts, most urgent first.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, Range};
 
 use anyhow::Result;
+use etg_core::Tenant;
 use etg_diagnosis::{Class, Group, Incident};
 use serde::Serialize;
 
@@ -28,7 +30,7 @@ pub struct Overview {
     counts: Vec<u32>,
     /// The traces in each slot that have neither failed nor been slow. It is empty if there are none.
     sampled_counts: Vec<u32>,
-    /// All slow traces, as one group.
+    /// All slow traces, as one group. Its tenant and its surge are those of the tenant in which they are most urgent.
     pub slow: Option<Listed>,
     /// How many groups there are, including those that are not listed.
     pub group_count: usize,
@@ -98,10 +100,16 @@ impl Snapshot {
             slot_seconds: frame.width,
             newest_ms: Some(frame.newest_second * 1000),
             counts,
-            sampled_counts: survey.sampled.as_ref().map(|it| it.counts.clone()).unwrap_or_default(),
-            slow: survey.slow.as_ref().map(|it| self.listed(survey, it)).transpose()?,
+            sampled_counts: Surveyed::sum_of(&survey.sampled)
+                .map(|it| it.counts)
+                .unwrap_or_default(),
+            slow: Surveyed::sum_of(&survey.slow).map(|it| self.listed(survey, &it)).transpose()?,
             group_count: groups.len(),
-            later_traces: if frame.is_newest { self.errors_after(frame.seconds().end)? } else { 0 },
+            later_traces: if frame.is_newest {
+                self.errors_after(survey, frame.seconds().end)?
+            } else {
+                0
+            },
             groups: self.read_each(&shown, |(_, it)| self.listed(survey, it))?,
         })
     }
@@ -111,20 +119,30 @@ impl Snapshot {
         self.groups.get(&group).is_some_and(|it| it.group.class.has_failed())
     }
 
-    fn is_of_errors(&self, group: i64) -> bool {
-        self.groups.get(&group).is_some_and(|it| it.group.class == Class::Error)
+    /// The tenants that have traces.
+    pub fn tenants(&self) -> BTreeSet<&Tenant> {
+        self.groups.values().map(|it| &it.group.tenant).collect()
     }
 
-    fn errors_after(&self, second: i64) -> Result<u64> {
-        let last = self.groups.values().map(|it| it.last_failed / NANOS_PER_SECOND).max();
-        self.traces_in(second..last.map_or(second, |it| second.max(it + 1)), |id| {
-            self.is_of_errors(id)
+    /// Whether `group` has error traces of a tenant that the `survey` covers.
+    fn is_of_errors(&self, survey: &Survey, group: i64) -> bool {
+        self.groups.get(&group).map(|it| &it.group).is_some_and(|group| {
+            group.class == Class::Error
+                && survey.tenant.as_ref().is_none_or(|it| *it == group.tenant)
         })
     }
 
-    fn share_of_errors(&self, group: i64, incident: Incident) -> Result<f64> {
+    fn errors_after(&self, survey: &Survey, second: i64) -> Result<u64> {
+        let last = self.groups.values().map(|it| it.last_failed / NANOS_PER_SECOND).max();
+        self.traces_in(second..last.map_or(second, |it| second.max(it + 1)), |id| {
+            self.is_of_errors(survey, id)
+        })
+    }
+
+    fn share_of_errors(&self, survey: &Survey, group: i64, incident: Incident) -> Result<f64> {
         let own = self.traces_in(incident.seconds(), |id| id == group)?;
-        let all = self.traces_in(incident.seconds(), |id| id == group || self.is_of_errors(id))?;
+        let all =
+            self.traces_in(incident.seconds(), |id| id == group || self.is_of_errors(survey, id))?;
         Ok(own as f64 / all.max(1) as f64)
     }
 
@@ -170,7 +188,7 @@ impl Snapshot {
             it.is_chosen || survey.groups.first().is_some_and(|first| first.id == it.id);
         let shared = incident.filter(|_| has_headline && it.group.class.has_failed());
         let share_of_errors =
-            shared.map(|incident| self.share_of_errors(it.id, incident)).transpose()?;
+            shared.map(|incident| self.share_of_errors(survey, it.id, incident)).transpose()?;
         let traces_in_period =
             incident.map_or(Ok(0), |surge| self.traces_shown(it.id, surge, frame.seconds()))?;
         let surge = |incident: Incident| Surge {

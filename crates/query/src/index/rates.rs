@@ -45,12 +45,17 @@ pub struct FailureRate {
     pub share: Share,
     /// That in the calm time before the incident.
     pub usual: Option<Share>,
+    /// The store has several tenants. Span metrics count the calls of all together.
+    pub is_among_all_tenants: bool,
 }
 
 impl fmt::Display for FailureRate {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let what = if self.of == Base::Operation { "calls" } else { "requests to the service" };
         write!(f, "{:.2}% of {} {what}", 100.0 * self.share.ratio(), self.share.calls)?;
+        if self.is_among_all_tenants {
+            f.write_str(" in all tenants")?;
+        }
         self.usual.map_or(Ok(()), |it| write!(f, ", and {:.2}% before", 100.0 * it.ratio()))
     }
 }
@@ -69,7 +74,9 @@ impl Snapshot {
             group.incidents.iter().map(|it| it.end_second).filter(|&end| end <= seconds.start);
         let calm = earlier.fold(seconds.start - USUAL_SECONDS, i64::max)..seconds.start;
         let usual = incident.map(|_| self.share(survey, group, calm)).transpose()?.flatten();
-        Ok(Some(FailureRate { of: Base::of(&group.group), share, usual }))
+        let is_among_all_tenants =
+            self.groups.values().any(|it| it.group.tenant != group.group.tenant);
+        Ok(Some(FailureRate { of: Base::of(&group.group), share, usual, is_among_all_tenants }))
     }
 
     /// It covers those of the `seconds` for which there are both all traces and samples of the traffic.

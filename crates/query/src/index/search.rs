@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use etg_conventions::synonyms;
+use etg_core::Tenant;
 use etg_diagnosis::{Class, Group, reason};
 use etg_span::{Format, TraceId};
 use etg_trace::{Criteria, Meaning, State, Trace};
@@ -33,6 +34,7 @@ pub struct Search {
     pub scope: Scope,
     pub group: Option<i64>,
     pub except_groups: Vec<i64>,
+    pub tenant: Option<Tenant>,
     /// Only traces of these classes, unless there are none.
     pub classes: &'static [Class],
     /// Whether a trace whose ID has the [digits](Criteria::id_part) is listed whatever its class.
@@ -91,6 +93,7 @@ pub struct Summary {
     pub kept_by: Vec<String>,
     pub dropped_by: Option<String>,
     pub is_over_limit: bool,
+    pub tenant: Tenant,
 }
 
 impl Reader {
@@ -276,6 +279,7 @@ impl Snapshot {
             kept_by: row.keeping.kept_by,
             dropped_by: row.keeping.dropped_by,
             is_over_limit: row.keeping.is_over_limit,
+            tenant: row.keeping.tenant,
         })
     }
 
@@ -326,12 +330,17 @@ impl Snapshot {
             (Some(service), Some(operation)) => Some(Fact::ServiceOperation(service, operation)),
             _ => service.map(Fact::Service).or(operation.map(Fact::Operation)),
         };
+        // That goes without saying if no other tenant has traces.
+        let is_one_of_several =
+            |it: &&Tenant| self.groups.values().any(|all| all.group.tenant != **it);
+        let tenant = search.tenant.as_ref().filter(is_one_of_several);
         let facts = [
             group.map(Fact::Group),
             criteria.origin.as_deref().map(Fact::Origin),
             names,
             search.is_of_baseline.then_some(Fact::Baseline),
             search.is_cut.then_some(Fact::Cut),
+            tenant.map(|it| Fact::Tenant(it.name())),
         ];
         clauses.extend(facts.map(|it| any_of(Vec::from_iter(it))));
         let service = service.filter(|_| *scope == Scope::Span);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use anyhow::Result;
+use etg_core::Tenant;
 use etg_diagnosis::{Blame, Class, Delay, Features, Group, Incident, Passage, Site, UsualTimes};
 use etg_trace::{Criteria, Pattern, Trace};
 use serde::Serialize;
@@ -32,6 +33,9 @@ const EXAMPLES_MAX: usize = 20;
 const ONSET_SECONDS: i64 = 5;
 /// The view has the incidents of so many profiles, besides those that a link names.
 const PROFILES_SHOWN: usize = 8;
+/// The view has the slow traces of so many tenants, and looks at so many of each at least.
+const TENANTS_SHOWN: usize = 8;
+const TENANT_TRACES_MIN: usize = 10;
 /// So many traces of an incident show which site is to blame for it.
 const BLAMING_TRACES: usize = 40;
 
@@ -92,6 +96,7 @@ struct SlowTrace {
 struct AtSite {
     /// The way to the site in the first trace.
     passage: Passage,
+    tenant: Tenant,
     traces: Vec<SlowTrace>,
     /// How many of the newest slow traces are of this site.
     newest: usize,
@@ -100,7 +105,7 @@ struct AtSite {
 
 impl AtSite {
     fn group(&self) -> Group {
-        self.passage.site().as_slow_group()
+        self.passage.site().as_slow_group().in_tenant(&self.tenant)
     }
 
     /// It goes by the median, as a single trace with a wrong time would otherwise come first.
@@ -111,7 +116,8 @@ impl AtSite {
 
 /// The name of a site of slow traces in the page's address.
 pub fn site_key(site: &Group) -> String {
-    format!("{:x}", xxh3_64(site.to_string().as_bytes()))
+    let tenant = if site.tenant.is_none() { String::new() } else { format!("\n{}", site.tenant) };
+    format!("{:x}", xxh3_64(format!("{site}{tenant}").as_bytes()))
 }
 
 fn within(seconds: Range<i64>, classes: &'static [Class]) -> Search {
@@ -127,14 +133,17 @@ impl Reader {
         services: &[Pattern],
         loading: Loading,
     ) -> Result<Slowness> {
-        let (all, of_all) =
-            (Group::of_class(Class::Slow), survey.slow.as_ref().and_then(|it| it.surge));
-        let (mut sites, usual_traces) = self.sites(
-            &all,
-            (survey.seconds_of(of_all), of_all.is_some()),
-            SAMPLE_TRACES,
-            loading,
-        )?;
+        let tenants = &survey.slow[..survey.slow.len().min(TENANTS_SHOWN)];
+        let all_traces: u64 = tenants.iter().map(|it| it.traces).sum();
+        let (mut sites, mut usual_traces) = (Vec::new(), 0);
+        for slow in tenants {
+            let share = SAMPLE_TRACES as u64 * (slow.traces + 1) / (all_traces + 1);
+            let times = (survey.seconds_of(slow.surge), slow.surge.is_some());
+            let (more, usual) =
+                self.sites(&slow.group, times, TENANT_TRACES_MIN.max(share as usize), loading)?;
+            sites.extend(more);
+            usual_traces += usual;
+        }
         let traces = sites.iter().map(|it| it.newest).sum();
         self.add_surges(survey, &mut sites, loading)?;
         sites.retain(|it| services.is_empty() || it.group().involves(services));
@@ -143,6 +152,8 @@ impl Reader {
             Reverse((end, site.lost_nanos()))
         });
         let describe = |(rank, site): (usize, &AtSite)| {
+            let of_all =
+                tenants.iter().find(|it| it.group.tenant == site.tenant).and_then(|it| it.surge);
             self.describe_site(
                 survey,
                 site,
@@ -165,8 +176,9 @@ impl Reader {
             surging.iter().take(PROFILES_SHOWN).filter_map(|it| Some((it, it.surge?)))
         {
             let Some(found) = self.main_site(&profile.group, incident, loading)? else { continue };
-            let Some(site) = sites.iter_mut().find(|it| it.passage.site() == found.passage.site())
-            else {
+            let Some(site) = sites.iter_mut().find(|it| {
+                (it.passage.site(), &it.tenant) == (found.passage.site(), &found.tenant)
+            }) else {
                 sites.push(AtSite { newest: 0, ..found });
                 continue;
             };
@@ -230,7 +242,11 @@ impl Reader {
         traces_max: usize,
         loading: Loading,
     ) -> Result<(Vec<AtSite>, usize)> {
-        let slow = Search { group: Some(group.id()), ..within(seconds.clone(), &[Class::Slow]) };
+        let slow = Search {
+            group: Some(group.id()),
+            tenant: Some(group.tenant.clone()),
+            ..within(seconds.clone(), &[Class::Slow])
+        };
         let calm_until = if is_incident { seconds.start - ONSET_SECONDS } else { seconds.end };
         let times = [seconds.start - EARLIER_SECONDS..calm_until, calm_until..seconds.end];
         let (usual, usual_traces) = self.usual_times((&slow, traces_max), times, loading)?;
@@ -239,6 +255,7 @@ impl Reader {
             let delay = delay_in(trace, &usual)?;
             let site = by_site.entry(Site::at(trace, delay.span)).or_insert_with(|| AtSite {
                 passage: Passage::to(trace, delay.span),
+                tenant: group.tenant.clone(),
                 traces: Vec::new(),
                 newest: 0,
                 surge: None,
@@ -264,10 +281,18 @@ impl Reader {
         (is_compared, incident): (bool, Option<Incident>),
         loading: Loading,
     ) -> Result<SlowSite> {
-        let (AtSite { passage, traces, .. }, group) = (site, site.group());
+        let (AtSite { passage, tenant, traces, .. }, group) = (site, site.group());
         let comparison = is_compared.then(|| {
             let sample = traces.iter().map(|it| (it.second, it.features.clone())).collect();
-            self.compare_at(&Compared { survey, passage, sample, group: None, incident, loading })
+            self.compare_at(&Compared {
+                survey,
+                passage,
+                sample,
+                group: None,
+                tenant,
+                incident,
+                loading,
+            })
         });
         Ok(SlowSite {
             title: group.to_string(),
@@ -318,8 +343,11 @@ impl Reader {
         let (mut usual, mut seen) = (UsualTimes::default(), foldhash::HashSet::default());
         for (criteria, traces_max) in of_all.into_iter().chain(of_entries) {
             for seconds in times.iter().filter(|it| !it.is_empty()) {
-                let search =
-                    Search { criteria: criteria.clone(), ..within(seconds.clone(), classes) };
+                let search = Search {
+                    criteria: criteria.clone(),
+                    tenant: slow.tenant.clone(),
+                    ..within(seconds.clone(), classes)
+                };
                 let mut has_any = false;
                 self.sample(&search, loading, traces_max, |trace| {
                     has_any = true;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_core::WindowId;
-use etg_diagnosis::{Class, Group};
+use etg_diagnosis::Class;
 use etg_span::TraceId;
 use tracing::warn;
 
@@ -79,7 +79,9 @@ impl Snapshot {
             let stale =
                 self.families()[0].removal_for(Failed { id: whole.id, window, is_held: false })?;
             if let Some(Removal { group, .. }) = stale {
-                let count = &mut counts[usize::from(group != Group::of_class(Class::Slow).id())];
+                let is_slow =
+                    self.groups.get(&group).is_some_and(|it| it.group.class == Class::Slow);
+                let count = &mut counts[usize::from(!is_slow)];
                 *count = count.saturating_sub(1);
             }
         }

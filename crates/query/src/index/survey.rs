@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::Result;
+use etg_core::Tenant;
 use etg_diagnosis::{Class, Course, Group, Incident, KnownIncidents, Standing, Traffic};
 use etg_trace::Pattern;
 use foldhash::HashMap;
@@ -29,6 +30,8 @@ pub struct View {
     pub sampled_lag: i64,
     /// Only the groups that [involve](Group::involves) one of these, unless there are none.
     pub services: Vec<Pattern>,
+    /// Only the groups of this tenant.
+    pub tenant: Option<Tenant>,
     pub muted: Vec<Pattern>,
     pub traffic: Arc<Traffic>,
 }
@@ -47,6 +50,7 @@ impl View {
             is_watched,
             sampled_lag,
             services,
+            tenant: None,
             muted,
             traffic,
         }
@@ -78,9 +82,11 @@ pub struct Survey {
     /// The second up to which the index has every failure, or the period's end if that is earlier.
     pub now: i64,
     pub groups: Vec<Surveyed>,
-    /// The traces without an error: the slow ones, and the others.
-    pub slow: Option<Surveyed>,
-    pub sampled: Option<Surveyed>,
+    /// The traces without an error, as a group for each tenant and most urgent first: the slow ones, and the others.
+    pub slow: Vec<Surveyed>,
+    pub sampled: Vec<Surveyed>,
+    /// As [`View::tenant`].
+    pub tenant: Option<Tenant>,
     /// The profiles of the slow traces, most urgent first.
     pub slow_profiles: Vec<Surveyed>,
     pub traffic: Arc<Traffic>,
@@ -93,6 +99,7 @@ impl Survey {
     }
 }
 
+#[derive(Clone)]
 pub struct Surveyed {
     pub id: i64,
     pub group: Group,
@@ -111,6 +118,22 @@ pub struct Surveyed {
     /// Whether a link names its `surge`.
     pub is_linked: bool,
     standing: Standing,
+}
+
+impl Surveyed {
+    /// The first of these `groups`, with the traces of all.
+    pub fn sum_of(groups: &[Self]) -> Option<Self> {
+        let (first, others) = groups.split_first()?;
+        let mut sum = first.clone();
+        for other in others {
+            sum.traces += other.traces;
+            sum.counts
+                .iter_mut()
+                .zip(&other.counts)
+                .for_each(|(all, one)| *all = all.saturating_add(*one));
+        }
+        Some(sum)
+    }
 }
 
 /// Sorts the most urgent first.
@@ -159,15 +182,20 @@ impl Snapshot {
         let mut slow_profiles =
             Vec::from_iter(groups.extract_if(.., |it| it.group.is_slow_subgroup()));
         let [mut slow, sampled] = [Class::Slow, Class::Sampled]
-            .map(|class| groups.extract_if(.., |it| it.group.class == class).next());
+            .map(|class| Vec::from_iter(groups.extract_if(.., |it| it.group.class == class)));
         rank(&mut groups);
         rank(&mut slow_profiles);
         // A small cause can surge without showing in the sum.
-        if let Some(slow) = slow.as_mut().filter(|it| it.surge.is_none_or(|it| !it.is_ongoing)) {
-            let of_profile = slow_profiles.first().and_then(|it| it.surge);
+        for slow in slow.iter_mut().filter(|it| it.surge.is_none_or(|it| !it.is_ongoing)) {
+            let profile = slow_profiles.iter().find(|it| it.group.tenant == slow.group.tenant);
+            let of_profile = profile.and_then(|it| it.surge);
             let is_wanted = |it: &Incident| it.is_ongoing && view.incident.is_none();
             slow.surge = of_profile.filter(is_wanted).or(slow.surge).or(of_profile);
         }
+        rank(&mut slow);
+        slow.sort_by_key(|it| {
+            (!it.is_chosen, it.is_muted, !it.surge.is_some_and(|it| it.is_ongoing))
+        });
         let now = histories.now.min(view.period.end_second.map_or(i64::MAX, i64::from));
         Ok(Some(Survey {
             frame,
@@ -175,6 +203,7 @@ impl Snapshot {
             groups,
             slow,
             sampled,
+            tenant: view.tenant.clone(),
             slow_profiles,
             traffic: view.traffic.clone(),
         }))
@@ -203,6 +232,8 @@ impl Snapshot {
             let is_wanted = view.services.is_empty()
                 || !tally.group.class.has_failed()
                 || tally.group.involves(&view.services);
+            let is_wanted =
+                is_wanted && view.tenant.as_ref().is_none_or(|it| *it == tally.group.tenant);
             let traces = counts.iter().copied().map(u64::from).sum();
             let surveyed = Surveyed {
                 id,

@@ -29,6 +29,7 @@ pub enum Fact<'a> {
     Superseding,
     Group(i64),
     Class(Class),
+    Tenant(&'a str),
     /// It [is of the baseline](super::storage::rows::Keeping::is_baseline).
     Baseline,
     /// The limit on exports has left it out.
@@ -93,6 +94,7 @@ impl Terms {
             Fact::Baseline => one(12, &[]),
             Fact::OverLimit => one(13, &[]),
             Fact::Cut => one(14, &[]),
+            Fact::Tenant(tenant) => name(15, tenant),
             Fact::Origin(service) => name(2, service),
             Fact::Service(service) => name(3, service),
             Fact::FailingService(service) => name(4, service),

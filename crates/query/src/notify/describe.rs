@@ -31,10 +31,10 @@ impl<'a> Describer<'a> {
     }
 
     /// The site at which the slow traces of `profile` have lost their time in an `incident`. If they cannot be read, it is the group
-    /// of all slow traces.
+    /// of all slow traces of its tenant.
     pub fn blame(&mut self, profile: &Group, incident: Incident) -> Result<Group> {
         let site = self.reader.site_to_blame(profile, incident, self.loading).ok().flatten();
-        Ok(site.unwrap_or_else(|| Group::of_class(Class::Slow)))
+        Ok(site.unwrap_or_else(|| profile.all_slow()))
     }
 
     /// For slow traces, `group` is a site that is among the `blames`.

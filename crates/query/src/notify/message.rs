@@ -71,7 +71,7 @@ fn figures(notice: &Notice) -> String {
 }
 
 fn alert(notice: &Notice, page: &str, now: i64) -> Value {
-    let Group { service, operation, peer, cause, .. } = &notice.group;
+    let Group { service, operation, peer, cause, tenant, .. } = &notice.group;
     let present = |pairs: &[(&str, &str)]| -> Map<_, _> {
         pairs
             .iter()
@@ -92,6 +92,7 @@ fn alert(notice: &Notice, page: &str, now: i64) -> Value {
         ("operation", operation),
         ("peer", peer),
         ("cause", cause),
+        ("tenant", if notice.has_tenant_label { tenant.name() } else { "" }),
     ];
     let differences = Vec::from_iter(notice.differences.iter().map(ToString::to_string)).join("; ");
     let example =
@@ -157,6 +158,8 @@ fn text(notice: &Notice, page: &str) -> String {
     };
     let mut lines =
         vec![format!("{state}: {}", as_code(&notice.group.to_string())), figures(notice)];
+    let tenant = &notice.group.tenant;
+    lines.extend((!tenant.is_none()).then(|| format!("Tenant: {}", as_code(tenant.name()))));
     if notice.incident.is_ongoing {
         lines.extend((!notice.reason.is_empty()).then(|| as_code(&notice.reason)));
     }

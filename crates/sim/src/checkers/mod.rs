@@ -12,6 +12,7 @@ mod received;
 mod receivers;
 mod sampled;
 mod span_metrics;
+mod tenants;
 mod verdict;
 mod violation;
 

@@ -12,7 +12,7 @@ mod sdk;
 mod senders;
 mod stream;
 
-pub use self::otlp::to_lines;
+pub use self::otlp::{service_of, to_lines};
 pub use self::partition::{Batching, Partition, Transaction};
 pub use self::producers::{Outage, Timing, World};
 pub use self::promise::{FailingTrace, Span, Time};

@@ -152,7 +152,8 @@ fn own_resource(line: &str) -> Option<usize> {
     line.split_once("&resource=")?.1.split('&').next()?.parse().ok()
 }
 
-fn service_of(line: &str) -> Option<&str> {
+/// The service that the resource of the span in `line` names, if it names any.
+pub fn service_of(line: &str) -> Option<&str> {
     line.split_once("&service=").filter(|_| is_structured(line))?.1.split('&').next()
 }
 

@@ -12,6 +12,7 @@ mod proxy;
 mod random_orders;
 pub mod receiver;
 mod retention;
+mod routing;
 mod sampled;
 mod shares;
 mod stalls;

@@ -31,6 +31,7 @@ mod sharing;
 mod size;
 mod slow_causes;
 mod store_faults;
+mod tenants;
 mod told;
 
 use std::fs;

@@ -182,7 +182,7 @@ impl<'a> ChunkBuilder<'a> {
         let may_lack_spans = kind == Kind::Arriving || !marks.doubts.is_empty();
         // A slow trace that lacks a span would seem to lose its time at that span's caller.
         if keeping.class == Class::Slow && marks.missing.is_empty() {
-            let profile = self.count_in(profile_of(trace), times);
+            let profile = self.count_in(profile_of(trace).in_tenant(&keeping.tenant), times);
             self.add_term(Fact::Group(profile));
             subgroup = Some(profile);
         } else if keeping.class == Class::Error {
@@ -193,6 +193,12 @@ impl<'a> ChunkBuilder<'a> {
         }
         self.add_term(Fact::Group(group));
         self.add_term(Fact::Class(keeping.class));
+        self.add_term(Fact::Tenant(keeping.tenant.name()));
+        // Beyond the limit on tenants, its group is that of several.
+        let counted = &self.chunk.groups[&group].group.tenant;
+        if let Some(wider) = Some(counted).filter(|&it| *it != keeping.tenant).cloned() {
+            self.add_term(Fact::Tenant(wider.name()));
+        }
         if keeping.class.has_failed() {
             self.add_term(Fact::Origin(&trace.origin().service));
         } else if keeping.is_baseline {
@@ -240,7 +246,8 @@ impl<'a> ChunkBuilder<'a> {
     fn note_further_failures(&mut self, group: i64, trace: &Trace) {
         let tally = self.chunk.groups.get_mut(&group).expect("the trace was counted");
         if (tally.traces as u64).is_power_of_two() {
-            tally.add_further_failures(further_failures(trace).filter(|&it| it != group));
+            let tenant = tally.group.tenant.clone();
+            tally.add_further_failures(further_failures(trace, &tenant).filter(|&it| it != group));
         }
     }
 
@@ -336,11 +343,12 @@ impl<'a> ChunkBuilder<'a> {
 }
 
 fn group_of(trace: &Trace, keeping: &Keeping) -> Group {
-    match &keeping.dropped_by {
+    let group = match &keeping.dropped_by {
         _ if !keeping.class.has_failed() => Group::of_class(keeping.class),
         Some(policy) => Group::of(trace).dropped_by(policy),
         None => Group::of(trace),
-    }
+    };
+    group.in_tenant(&keeping.tenant)
 }
 
 fn hash(text: &str, seed: u64) -> u64 {

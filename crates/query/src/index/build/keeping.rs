@@ -25,7 +25,7 @@ impl Classifier {
     }
 
     pub fn keeping(&self, section: Section, notes: Option<&TraceNotes>, trace: &Trace) -> Keeping {
-        let TraceNotes { kept_by, dropped_by, supersedes, export, .. } =
+        let TraceNotes { kept_by, dropped_by, supersedes, export, tenant, .. } =
             notes.cloned().unwrap_or_default();
         let is_sampled = matches!(section, Section::Sampled | Section::SampledLate);
         let policies = self.policies.as_ref().filter(|_| is_sampled);
@@ -45,6 +45,7 @@ impl Classifier {
             is_baseline,
             supersedes,
             is_over_limit: export == Export::OverLimit,
+            tenant,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use etg_core::{Doubts, WindowId};
+use etg_core::{Doubts, Tenant, WindowId};
 use etg_diagnosis::{Class, Group};
 use etg_span::TraceId;
 use etg_store::{Checkpoint, PageMap};
@@ -96,7 +96,7 @@ pub struct Marks {
     pub missing: Vec<u64>,
 }
 
-/// What the sampling policies have made of a trace.
+/// Whose trace it is, and what the sampling policies have made of it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Keeping {
     pub class: Class,
@@ -108,6 +108,7 @@ pub struct Keeping {
     pub supersedes: bool,
     /// The limit on exports has left it out.
     pub is_over_limit: bool,
+    pub tenant: Tenant,
 }
 
 /// Where a row's spans are, within its [`Source`].

@@ -1,0 +1,172 @@
+//! Which traces of the output an exporter sends: those of its classes that meet its condition, each whole.
+//!
+//! A trace is judged by the spans with which it is output. All that comes of it afterwards *follows*: it goes where the trace
+//! went, and nowhere else. That is its late records, and the new spans of a sampled trace that fails.
+//!
+//! Without a condition, a trace's notes say all that matters. With one, each part is read twice. The first reading finds the
+//! traces that meet the condition (`matching`), so that the first span of a large trace can be sent before its last is in memory.
+//! The exporter remembers the traces that it has chosen, and saves those before any checkpoint that passes them (`chosen`).
+
+mod chosen;
+mod matching;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use etg_core::{Export, TraceNotes, WindowId};
+use etg_policy::SpanCondition;
+use etg_span::TraceId;
+use etg_store::{ExporterName, Manifest, OpenPart, Section, Sections, Share, Store, StoreError};
+
+pub use self::chosen::Chosen;
+
+/// The traces with an error, those without, or both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Classes {
+    Error,
+    Sampled,
+    #[default]
+    All,
+}
+
+/// What an operator has chosen for an exporter. The default is every trace.
+#[derive(Clone, Debug, Default)]
+pub struct Selection {
+    /// The classes of the traces when they are output.
+    pub classes: Classes,
+    /// Some span of each trace must meet this.
+    pub condition: Option<Arc<SpanCondition>>,
+}
+
+/// What an exporter does with a trace or a late record.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Course {
+    LeftOut,
+    Sent,
+    /// It is an error trace of which only the spans are sent that the exporter has not had with the sampled trace.
+    Continued,
+}
+
+/// What the condition says about one trace or late record. Without a condition, both are true.
+#[derive(Clone, Copy)]
+struct Findings {
+    /// One of its spans meets the condition.
+    is_met: bool,
+    /// An earlier output of its trace was chosen.
+    was_chosen: bool,
+}
+
+impl Selection {
+    /// Whether it leaves no trace out.
+    pub fn is_everything(&self) -> bool {
+        self.classes == Classes::All && self.condition.is_none()
+    }
+
+    /// Tells it from other selections. It is 0 if it [is everything](Self::is_everything).
+    pub fn hash(&self) -> u32 {
+        let condition = self.condition.as_ref().map_or("", |it| it.policies().stored());
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(condition.as_bytes(), self.classes as u64);
+        if self.is_everything() { 0 } else { hash as u32 }
+    }
+
+    /// The sections that must be read. Error traces may continue sampled ones.
+    pub(crate) fn sections(&self) -> Sections {
+        if self.classes == Classes::Error { Sections::All } else { Sections::Output }
+    }
+
+    /// `sampled_from` is as [`SampledFrom::sent`](crate::count::SampledFrom::sent).
+    fn course(
+        &self,
+        (section, notes): (Section, &TraceNotes),
+        sampled_from: WindowId,
+        Findings { is_met, was_chosen }: Findings,
+    ) -> Course {
+        let [has_errors, has_sampled] =
+            [Classes::Sampled, Classes::Error].map(|other| self.classes != other);
+        let has_had_sampled = has_sampled && notes.exported_in >= Some(sampled_from) && was_chosen;
+        let is_sent = match section {
+            Section::Traces if has_had_sampled => return Course::Continued,
+            Section::Traces => has_errors && is_met,
+            Section::Late => has_errors && was_chosen || has_had_sampled,
+            Section::Sampled => has_sampled && is_met,
+            Section::SampledLate => has_sampled && was_chosen,
+            Section::Arriving => false,
+        };
+        if is_sent { Course::Sent } else { Course::LeftOut }
+    }
+}
+
+/// The selection of one share of an export, at work.
+pub struct Router {
+    pub selection: Selection,
+    manifest: Arc<Manifest>,
+    pub chosen: Chosen,
+}
+
+/// The courses of the traces in one part.
+#[derive(Clone)]
+pub enum Courses {
+    /// They follow from the notes and from this `sampled_from`.
+    ByNotes(Selection, WindowId),
+    /// All that are not left out, by whether each is a late record and by its ID.
+    Listed(Arc<BTreeMap<(bool, TraceId), Course>>),
+}
+
+impl Courses {
+    pub fn of(&self, id: TraceId, section: Section, notes: &TraceNotes) -> Course {
+        match self {
+            Self::ByNotes(selection, sampled_from) => {
+                let findings = Findings { is_met: true, was_chosen: true };
+                selection.course((section, notes), *sampled_from, findings)
+            }
+            Self::Listed(courses) => {
+                courses.get(&(section.is_late(), id)).copied().unwrap_or(Course::LeftOut)
+            }
+        }
+    }
+}
+
+impl Router {
+    pub fn new(
+        (store, manifest): (&Store, &Arc<Manifest>),
+        (exporter, share): (&ExporterName, Share),
+        selection: Selection,
+    ) -> Self {
+        Self { selection, manifest: manifest.clone(), chosen: Chosen::new(store, exporter, share) }
+    }
+
+    /// The courses in `part`, whose first page is the next again afterwards. Parts must be judged in their order, but may be
+    /// judged again. Only the traces that are the share's `own` are sent.
+    pub async fn judge(
+        &self,
+        part: &mut OpenPart,
+        sampled_from: WindowId,
+        is_own: impl Fn(TraceId) -> bool,
+    ) -> Result<Courses, StoreError> {
+        let Some(condition) = &self.selection.condition else {
+            return Ok(Courses::ByNotes(self.selection.clone(), sampled_from));
+        };
+        let mut outputs = matching::read(part, self.manifest.input, condition).await?;
+        outputs.retain(|it| is_own(it.id));
+        let secret = self.manifest.secret();
+        let followers = outputs.iter().filter(|it| it.section.is_late() || it.notes.supersedes);
+        let followers = followers.map(|it| (it.notes.output_in, it.id.key(secret)));
+        let earlier = self.chosen.find(followers.collect()).await?;
+
+        let (mut courses, mut keys) = (BTreeMap::new(), BTreeSet::new());
+        for matching::Output { id, section, notes, is_met } in outputs {
+            let findings = Findings { is_met, was_chosen: earlier.contains(&id.key(secret)) };
+            let course = self.selection.course((section, &notes), sampled_from, findings);
+            // The limit may leave one late record out and let the next pass, which then names this window.
+            if course != Course::LeftOut
+                && (section.is_late() || matches!(notes.export, Export::Sent(_)))
+            {
+                courses.insert((section.is_late(), id), course);
+                keys.insert(id.key(secret));
+            }
+        }
+        self.chosen.add(part.outline().0.window, keys).await;
+        Ok(Courses::Listed(courses.into()))
+    }
+}
