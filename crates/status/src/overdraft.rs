@@ -8,7 +8,7 @@ use crate::snapshot::{Condition, ReceiverState, Verdict};
 
 /// Names the exporter that is furthest behind, and the way to let retention pass it.
 fn cause_and_remedy(holders: &[Pin]) -> Option<(String, String)> {
-    let (Pin { exporter, window }, others) = holders.split_first()?;
+    let (Pin { exporter, window, .. }, others) = holders.split_first()?;
     let more = match others.len() {
         0 => String::new(),
         count => format!(", and {count} more exporters are behind too"),
