@@ -130,6 +130,7 @@ was doing other work too. Every answer was right.
 - [Stalls](stalls.md): a black-box test for each stall of the first engine, and the causes and cures of four in the second.
 - [The split of the crates](split-of-the-crates.md): `core` and `cluster` became thirteen, along the imports that they had.
 - [Exporting sampled traces](exporting-sampled-traces.md): the assembler decides what goes out, a limit that is shared among kinds of failure, and thresholds.
+- [Routing and tenants](routing-and-tenants.md): an exporter remembers its choices by window, and each tenant has a limit of its own.
 - [Parallel export](parallel-export.md): pages and batches on threads, many requests in flight, and shares among processes.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.

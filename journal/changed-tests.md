@@ -1171,3 +1171,7 @@ An independent check, which wrote none of them, read each of these against its e
 - Simulated spans have symbols for the digits in their names. The engine now leaves IDs out of names, and would have taken all spans to be alike. No record changes its size or place, and frozen scenarios stay as they are.
 - `an_expired_hold_is_marked_truthfully`, `a_doubtful_excuse_is_marked_truthfully` and `wait_is_bounded` know of follow-ups and filtered parents. That applies only to spans with a habit, which no earlier scenario has.
 - The planted bug `failing-traces-revoke-what-is-usual` calls the function that replaced `witnesses`.
+## Tenants
+
+Two unit tests follow new signatures, and demand what they did: `query/src/follow/tests.rs` reads the sampled traces' surge from a list with one for each tenant, and the test of provisional groups in `diagnosis` passes the tenant `none`.
+Every OTLP seed of the simulator now has a tenant attribute, so its parts have further notes. No checker was eased.

@@ -20,3 +20,6 @@ What the store keeps is the same in both cases: the plans count the whole output
 |---|---|
 | Plans count the output for each of 64 shares | The shares of an export to Kafka divide its topic's partitions, of which assemblers know nothing |
 | Each share counts what it has read, and the export takes their sum from the plans' total | It is exact only while no share is ahead of the low watermark. One that is would need its count at every retained window |
+| The leader counts each share's traces before it deletes a window | It would read every part that it deletes, just when the disk is full, and for Kafka still lack the partitions |
+
+The test that is expected to fail is `export::retention::a_share_counts_exactly_what_retention_has_deleted_of_it`.

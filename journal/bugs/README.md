@@ -409,7 +409,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NB1 | [An exporter over HTTPS stays with a paused replica](nb1-exporter-stays-with-a-paused-replica.md) | fixed |
 | NB4 | [`recent/ID` says "trace not found" until the server has opened the store](nb4-recent-before-the-store.md) | fixed |
 | NB5 | [The Kafka exporter does not trust the system's authorities](nb5-system-authorities-for-kafka.md) | fixed |
-| NB6 | [A large held trace is not on the page](nb6-large-held-trace-is-not-shown.md) | partly fixed |
+| NB6 | [A large held trace is not on the page](nb6-large-held-trace-is-not-shown.md) | mostly fixed |
 | NC1 | [A rolling restart outruns the balancer](nc1-rolling-restart-outruns-the-balancer.md) | fixed |
 | NC2 | [After a full log, gRPC's backoff is not waited for](nc2-grpc-backoff-after-a-full-log.md) | fixed |
 | NC4 | [The shipped nginx.conf does not make `--sender-retry 3s` true](nc4-nginx-tries-a-receiver-twice.md) | fixed |

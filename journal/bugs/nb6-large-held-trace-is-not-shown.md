@@ -17,4 +17,7 @@ A snapshot of only the errors and the first spans was rejected. The page would c
 
 **Tests.** `a_large_held_trace_is_shown_and_keeps_up_as_it_grows`, `a_job_that_sends_large_requests_is_shown_while_it_grows`, and both cases of NB6.
 
-**What remains.** While a large trace grows without a pause, or beyond 64 MiB, the page keeps its last snapshot, if there was one. Writing more each time would put the 10 s of other traces at risk.
+**A trace that never paused** kept its first snapshot. It now gets another whenever it has doubled, of the spans that the shard already owns, so nothing is pulled twice. All those snapshots together have at most twice its spans.
+The test is `a_large_trace_that_grows_without_a_pause_keeps_up_on_the_page`.
+
+**What remains.** Beyond 64 MiB the page keeps the last snapshot, if there was one. Writing more each time would put the 10 s of other traces at risk.

@@ -14,4 +14,5 @@
 
 **Tests.** `export::failing::an_exporter_that_fails_on_a_finished_store_is_named_until_it_has_sent_that`, and the case NK10.
 
-**What remains.** Without a leader, nobody times the reports. An exporter that was killed is shown as it last reported, and one that got SIGTERM is not shown.
+**A killed exporter** was still shown as it last reported, and one that got SIGTERM was not shown, since only a leader timed the reports. The status now takes a report's age from the store, and finds the exporters without a report by their checkpoints.
+The test is `an_exporter_of_a_finished_store_is_missed_however_it_was_stopped`.

@@ -12,4 +12,10 @@
 
 **Tests.** `two_servers_page_alike_through_traces_that_failed_in_one_instant`.
 
-**What remains.** Such a list can still miss or repeat a trace that has moved. An exact answer was not tried. It needs a place in the output in each cursor and each move, for each family and for its merging of late records.
+**What remains.** Such a list can still miss or repeat a trace that has moved. The test that is expected to fail is `query::paging::a_list_that_goes_on_at_a_new_server_has_the_traces_that_have_moved`. Three exact answers were weighed on paper:
+
+| Option | What it lacks |
+|---|---|
+| Each cursor and each move names a window of the output | A server that starts later merges a trace with all its late records at once, and so never learns where the trace was in between |
+| The other server lists every trace that has changed since the list began | It misses none only once it has caught up with the first, and then repeats traces |
+| A trace never moves | A late error that is earlier than the first must move it, as the list and the groups' counts go by the time of failure |

@@ -20,4 +20,7 @@
 **Several leaks** each had a bucket that drained at the whole limit. All buckets now share one drain equally. A common bucket was dropped on paper, as it would refuse a slow job beside the leaks.
 The test is `leaks_that_exceed_the_limit_only_together_are_held_to_it_…`.
 
-**What remains.** Each leak gets its 20 s once, and more than 64 in one shard may pass.
+**Each leak still got its own 20 s.** Eight leaks exported 216,000 spans in a minute, at a limit of 1,000 a second. The buckets now share one capacity too: one is overfull if all together exceed it, and it has more than an equal part.
+Letting a new bucket begin as full as the one that it replaces, as Space-Saving does, was dropped on paper. In a storm it would refuse the first late record of ordinary traces. The test is `many_leaks_share_one_head_start`.
+
+**What remains.** Beyond 128 leaks in one shard, each gets a 128th of the head start. Beyond 512, some may pass.

@@ -74,6 +74,28 @@ fn a_number_among_an_exporters_arguments_becomes_a_string() {
 }
 
 #[test]
+fn each_exporter_has_its_own_route_and_the_store_its_tenant_attribute() {
+    let rendered = render_and_check(
+        r#"
+store: s3://bucket/prefix
+settings: {tenant-attribute: team}
+exporters:
+  errors: [otlp, --to, "https://a", --class, error]
+  payments: [otlp, --to, "https://b", --where, 'resource.attributes["team"] == "pay, $x"', --tenant-header, X-Scope-OrgID]
+"#,
+    );
+    let arguments = |name: &str| -> Vec<String> {
+        let pod = object(&rendered, "Deployment", &format!("sale-export-{name}"));
+        let line = pod.lines().find_map(|it| it.trim().strip_prefix("args: "));
+        serde_json::from_str(line.unwrap()).unwrap()
+    };
+    assert_eq!(arguments("errors")[4..], ["--class", "error"]);
+    let condition = r#"resource.attributes["team"] == "pay, $x""#;
+    assert_eq!(arguments("payments")[4..], ["--where", condition, "--tenant-header", "X-Scope-OrgID"]);
+    assert!(rendered.contains(r#"tenant-attribute = "team""#));
+}
+
+#[test]
 fn with_only_a_bucket_the_chart_has_receivers_behind_a_service() {
     let rendered = render_and_check("store: s3://bucket/prefix");
     let receivers = || rendered.split("\n---").filter(|one| one.contains("name: sale-receiver"));

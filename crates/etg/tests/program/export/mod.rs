@@ -11,6 +11,7 @@ mod pipeline;
 mod proxy;
 mod random_orders;
 pub mod receiver;
+mod regions;
 mod retention;
 mod routing;
 mod sampled;
