@@ -15,6 +15,7 @@ An exporter's condition is about the spans with which a trace was output. A late
 | **The exporter saves its choices by window, and each late record names a window that has output its trace** | Chosen. One group of 32 windows settles a late record. A chosen late record is saved again, so a group can be deleted once no retained window remembers its traces |
 
 Choices are saved before any checkpoint that passes them, and are a function of the output. So shares, standbys and restarts need no coordination.
+At first a trace had one key for both classes. When a refused part was judged again, an error trace then took its own choice for that of its sampled output, and lost those spans. A test through the backlog showed that.
 Without a condition nothing is saved, and the output is read once as before.
 
 **What remains.** A trace that is renewed for long only by copies of its spans has no late record that would save the choice again. If retention then passes its group, a later new span does not follow it.

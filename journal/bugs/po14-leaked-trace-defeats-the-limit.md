@@ -23,4 +23,4 @@ The test is `leaks_that_exceed_the_limit_only_together_are_held_to_it_…`.
 **Each leak still got its own 20 s.** Eight leaks exported 216,000 spans in a minute, at a limit of 1,000 a second. The buckets now share one capacity too: one is overfull if all together exceed it, and it has more than an equal part.
 Letting a new bucket begin as full as the one that it replaces, as Space-Saving does, was dropped on paper. In a storm it would refuse the first late record of ordinary traces. The test is `many_leaks_share_one_head_start`.
 
-**What remains.** Beyond 128 leaks in one shard, each gets a 128th of the head start. Beyond 512, some may pass.
+**What remains.** Each leak may be ahead by 30 spans, however many there are. Beyond 512 in one shard, some may pass.

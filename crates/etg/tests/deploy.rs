@@ -91,7 +91,10 @@ exporters:
     };
     assert_eq!(arguments("errors")[4..], ["--class", "error"]);
     let condition = r#"resource.attributes["team"] == "pay, $x""#;
-    assert_eq!(arguments("payments")[4..], ["--where", condition, "--tenant-header", "X-Scope-OrgID"]);
+    assert_eq!(
+        arguments("payments")[4..],
+        ["--where", condition, "--tenant-header", "X-Scope-OrgID"]
+    );
     assert!(rendered.contains(r#"tenant-attribute = "team""#));
 }
 

@@ -14,7 +14,7 @@ impl SpanCondition {
         let policy =
             json!({"name": "where", "type": "ottl_condition", "ottl_condition": {"span": texts}});
         let policies = Policies::of_json(&json!({"policies": [policy]}), Dialect::Collector);
-        policies.map(Self).map_err(|refusal| refusal.problem)
+        policies.map(Self).map_err(|refusal| refusal.problem.replacen("policy `where`: ", "", 1))
     }
 
     /// The policies with which a [`Scanner`](crate::Scanner) gathers the evidence for it.

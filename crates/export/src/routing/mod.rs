@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use etg_core::{Export, TraceNotes, WindowId};
 use etg_policy::SpanCondition;
-use etg_span::TraceId;
+use etg_span::{TraceId, TraceKey};
 use etg_store::{ExporterName, Manifest, OpenPart, Section, Sections, Share, Store, StoreError};
 
 pub use self::chosen::Chosen;
@@ -151,22 +151,35 @@ impl Router {
         outputs.retain(|it| is_own(it.id));
         let secret = self.manifest.secret();
         let followers = outputs.iter().filter(|it| it.section.is_late() || it.notes.supersedes);
-        let followers = followers.map(|it| (it.notes.output_in, it.id.key(secret)));
+        // A late record follows the trace of its class, and an error trace can only follow a sampled one.
+        let followed = |it: &matching::Output| key(it.id.key(secret), it.section == Section::Late);
+        let followers = followers.map(|it| (it.notes.output_in, followed(it)));
         let earlier = self.chosen.find(followers.collect()).await?;
 
         let (mut courses, mut keys) = (BTreeMap::new(), BTreeSet::new());
-        for matching::Output { id, section, notes, is_met } in outputs {
-            let findings = Findings { is_met, was_chosen: earlier.contains(&id.key(secret)) };
+        for output in outputs {
+            let was_chosen = earlier.contains(&followed(&output));
+            let matching::Output { id, section, notes, is_met } = output;
+            let findings = Findings { is_met, was_chosen };
             let course = self.selection.course((section, &notes), sampled_from, findings);
             // The limit may leave one late record out and let the next pass, which then names this window.
             if course != Course::LeftOut
                 && (section.is_late() || matches!(notes.export, Export::Sent(_)))
             {
                 courses.insert((section.is_late(), id), course);
-                keys.insert(id.key(secret));
+                keys.insert(key(
+                    id.key(secret),
+                    matches!(section, Section::Traces | Section::Late),
+                ));
             }
         }
         self.chosen.add(part.outline().0.window, keys).await;
         Ok(Courses::Listed(courses.into()))
     }
+}
+
+/// The key under which the choice of a trace is remembered. Each class has its own. Otherwise an error trace that is judged again
+/// would take its own choice for that of its sampled output, and be sent without those spans.
+fn key(of_trace: TraceKey, is_error: bool) -> TraceKey {
+    if is_error { of_trace } else { TraceKey(!of_trace.0) }
 }

@@ -13,8 +13,15 @@ use serde::{Deserialize, Serialize};
 
 /// Beyond twice so many traces, only so many with the fullest buckets are remembered. The others begin again with empty ones.
 const TRACES_MAX: usize = 512;
-/// However many buckets there are, each may hold this part of the capacity, which is at least 30 spans.
-const OWN_PART: f64 = 1.0 / 128.0;
+
+/// How much the buckets may hold, in seconds of the limit.
+#[derive(Clone, Copy)]
+pub struct Capacity {
+    /// All of them together.
+    pub shared: f64,
+    /// Each of them, however many there are.
+    pub own: f64,
+}
 
 /// What is in the buckets that are not empty, in seconds of the limit, by trace ID.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -22,9 +29,9 @@ pub struct Leaks(BTreeMap<[u8; 16], f64>);
 
 impl Leaks {
     /// Adds a late record of this `cost` to the bucket of the trace `id`, unless that is overfull.
-    pub fn admit(&mut self, id: [u8; 16], cost: f64, capacity: f64) -> bool {
+    pub fn admit(&mut self, id: [u8; 16], cost: f64, capacity: Capacity) -> bool {
         let fill = self.0.get(&id).copied().unwrap_or_default();
-        if fill > capacity * OWN_PART && fill > self.fill_max(capacity) {
+        if fill > capacity.own && fill > self.fill_max(capacity) {
             return false;
         }
         self.0.insert(id, fill + cost);
@@ -37,10 +44,10 @@ impl Leaks {
     }
 
     /// Beyond this fill a bucket is overfull, if all have this `capacity`.
-    fn fill_max(&self, capacity: f64) -> f64 {
-        match self.0.values().sum::<f64>() > capacity {
-            true => capacity * OWN_PART.max(1.0 / self.0.len() as f64),
-            false => capacity,
+    fn fill_max(&self, Capacity { shared, own }: Capacity) -> f64 {
+        match self.0.values().sum::<f64>() > shared {
+            true => own.max(shared / self.0.len() as f64),
+            false => shared,
         }
     }
 
@@ -49,7 +56,7 @@ impl Leaks {
     }
 
     /// Divides the time that has `elapsed` equally among the buckets. What a bucket does not need goes to the fuller ones.
-    pub fn drain(&mut self, mut elapsed: f64, capacity: f64) {
+    pub fn drain(&mut self, mut elapsed: f64, capacity: Capacity) {
         let fill_max = self.fill_max(capacity);
         let mut fills = Vec::from_iter(self.0.values_mut());
         fills.sort_by(|a, b| a.total_cmp(b));

@@ -60,6 +60,8 @@ const SAMPLED_LEVEL_MIN: f64 = 0.125;
 /// that, a trace with many counts as a [leak](leaks).
 const LATE_SECONDS_MAX: f64 = 20.0;
 const LATE_SPANS_MAX: f64 = 4_000.0;
+/// However many traces are ahead with their late records, each may be so by this many spans.
+const OWN_LATE_SPANS: f64 = 30.0;
 
 /// What one kind of failure has lately asked for.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -213,11 +215,15 @@ impl ExportLimit {
         // A backlog fills the bucket as one batch of it does.
         let filled =
             cost * BATCH_SECONDS / (offers.errors.length() - BATCH_SECONDS).max(BATCH_SECONDS);
-        let is_admitted = self.leaks.admit(id, filled, self.late_seconds_max);
+        let is_admitted = self.leaks.admit(id, filled, self.leak_capacity());
         if is_admitted {
             self.charge(&offers, is_error, cost);
         }
         is_admitted
+    }
+
+    fn leak_capacity(&self) -> leaks::Capacity {
+        leaks::Capacity { shared: self.late_seconds_max, own: OWN_LATE_SPANS / self.per_second }
     }
 
     fn offers(&mut self, arrival: &Arrival) -> Offers {
@@ -270,7 +276,7 @@ impl ExportLimit {
             kind.idle_seconds += offer.elapsed as f32;
             kind.idle_seconds < IDLE_SECONDS_MAX
         });
-        self.leaks.drain(offer.elapsed, self.late_seconds_max);
+        self.leaks.drain(offer.elapsed, self.leak_capacity());
         self.error_pressure.fade(offer);
         self.total_pressure.fade(offer);
         self.sampled_rate *= left;

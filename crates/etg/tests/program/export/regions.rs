@@ -38,7 +38,9 @@ fn two_stores_that_export_their_errors_to_each_other_both_get_whole_traces() {
     });
     let [(east, in_east, east_backend, mut east_up), (west, in_west, west_backend, _west_up)] =
         regions;
-    for (trace, fails_in_east, fails_in_west) in [(1, true, false), (2, false, true), (3, true, true)] {
+    for (trace, fails_in_east, fails_in_west) in
+        [(1, true, false), (2, false, true), (3, true, true)]
+    {
         let [root, call] = timeout(trace, "stock.west");
         let call = if fails_in_east { call } else { Span { status: None, ..call } };
         let callee = span(trace, 3, 2, SpanKind::Server);

@@ -126,16 +126,15 @@ fn slow_traces_alert_for_their_own_tenant() {
 fn a_store_without_the_attribute_keeps_its_groups_until_it_is_reconfigured() {
     let world = World::new(1);
     let mut traffic = Traffic::new(&world);
-    let (query, up) =
-        (Query::start(&world, ""), world.up_live(&format!("{FLAGS} --tenant-attribute=")));
+    let up = world.up_live(&format!("{FLAGS} --tenant-attribute="));
     traffic.pass(1, &[("prod", 1), ("staging", 1)], false);
-    query.await_traces(2);
+    Query::start(&world, "").await_traces(2);
     drop(up);
     world.kill_everything();
     assert!(
         world.up(&format!("{FLAGS} --tenant-attribute team")).fails().contains("etg reconfigure")
     );
-    let _up = world.up_live(FLAGS);
+    let (query, _up) = (Query::start(&world, ""), world.up_live(FLAGS));
     traffic.pass(1, &[("prod", 1)], false);
     query.await_traces(3);
     let mut change =
