@@ -14,3 +14,4 @@ That is also the age of a prompt export which has failed three times, whose send
 The first checkpoint after a change of the shards copied the inherited files one at a time, which took about 90 s on a bucket of 100 ms, and the log is kept until then. Small files are now copied up to 32 at a time. With eight, the last segment still went 5 s late.
 
 It fails again, by 4 s, since [FU1](fu1-late-follow-ups-hold-whole-traces.md) was fixed. That change does not touch trimming, but shifts the timings by milliseconds. So both scenarios are known failures.
+It failed by 12 s again once the table recorded tenants. Full files were still copied one at a time, and now two are.

@@ -195,7 +195,7 @@ impl Saver<'_> {
     /// Stores the `unsaved` files for the checkpoint of this `number`.
     ///
     /// After a change of the shards, hundreds of small files are inherited, and the log is not trimmed until all are copied. So
-    /// as many of those are copied at once as would make one full file.
+    /// as many of those are copied at once as would make two full files.
     async fn store(
         &self,
         unsaved: Vec<Arc<File>>,
@@ -208,7 +208,7 @@ impl Saver<'_> {
             let fits = |batch: &&Vec<Arc<File>>| {
                 bytes += batch[0].about.index.end as usize;
                 matches!(batch[0].place, Place::Inherited(..))
-                    && bytes <= file_bytes(self.assembler)
+                    && bytes <= 2 * file_bytes(self.assembler)
             };
             let count = rest.iter().take(COPIES_AT_ONCE).take_while(fits).count().max(1);
             let at_once = rest.split_off(..count).expect("it has so many");
