@@ -107,9 +107,9 @@ file=leader/src/leadership.rs
 plant standby-follows-a-stuck-leader 'has_lost_the_store cut_off_from_most_collectors receivers::the_leader_is_cut_off' \
     'self.probe(leader).await.filter(Health::is_fit)' 'self.probe(leader).await'
 plant stuck-standby-is-waited-for the_last_healthy_assembler \
-    'Some((other, self.probe(other).await?))' 'Some((other, Health { stuck_for: None, ..self.probe(other).await? }))'
+    'Some((other, self.probe(other.node).await?))' 'Some((other, Health { stuck_for: None, ..self.probe(other.node).await? }))'
 plant all-standbys-take-over the_first_standby_alone \
-    'it.0 < self.id' 'false'
+    'team.rank(it.0.node) < rank' 'false'
 plant first-assembler-takes-leadership-back not_handed_back \
     'health.planning.is_some()' 'self.id > 0 && health.planning.is_some()'
 plant no-grace-at-start starts_a_little_later \
@@ -1067,3 +1067,13 @@ file=planner/src/receivers/mod.rs plant failover-frees-the-log kept_until_some_r
     'self.record_unheard(times, faults)' '()'
 file=planner/src/receivers/queues.rs plant queue-holds-pulling-back but_not_their_snapshots \
     'without_queues.since(self.confirmed) >= LONG_QUEUE_MILLIS_MIN' 'false'
+
+file=leader/src/assignment.rs
+plant shard-moves-before-its-new-home-is-ready an_assembler_that_leaves_is_asked \
+    'if node != home {' 'if false {'
+file=leader/src/event_loop.rs
+plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
+    'self.assignment.lock().unwrap().set_team(team)' 'drop(team)'
+file=leader/src/leadership.rs
+plant new-member-takes-the-lead the_machines_that_began \
+    'team.rank(it.0.node) < rank' 'false'

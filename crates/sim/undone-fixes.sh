@@ -177,7 +177,7 @@ plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_in
 
 file=etg/src/commands/up/supervisor.rs
 plant 05-run-ends-before-its-exporter a_run_that_ends_succeeds_only_once \
-    'self.await_forwarding().await' 'Ok(())'
+    'self.await_forwarding(finished).await' 'Ok(())'
 
 file=log/src/log.rs
 plant 08-replaced-log-is-written nodes_neither_acknowledge \
@@ -486,8 +486,7 @@ plant 44-trimmed-log-passes set_aside_only_with_yes \
 plant 44-lost-segment-passes segment_is_lost_in_the_middle_of_the_log \
     'lost.filter(|it| it.end > from.offset)' 'lost.filter(|_| false)'
 plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
-    'observer.without_collectors().finds_an_assembler().await' 'false'
-plant 44-running-assembler-passes '' 'following::has_assembler(&self.store, &self.args.store.location).await?' 'false'
+    'assemblers::check_stopped(&self.store, &self.args.store.location, self.args.assume_stopped)' 'std::future::ready(Ok(()))'
 plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
     'self.store.delete_stand_ins_needed_by(&oldest).await?' '()'
 plant 44-freed-start-is-read 'a_file_whose_start_was_freed first_whole_record' \
@@ -764,7 +763,7 @@ plant 62-future-hides-the-present a_clock_that_is_ahead_hides \
 
 file=etg/src/commands/up/services.rs
 plant 63-any-variables-pass a_run_does_not_start_with_variables \
-    'self.forward_to.as_deref().map_or(Ok(()), export::check_forwarding)' 'anyhow::Ok(())'
+    'Forwarder::all(&self.forward_to).iter().try_for_each(Forwarder::check)' 'anyhow::Ok(())'
 
 file=etg/src/commands/check.rs
 plant 63-any-receiver-passes a_check_fails_a_file \

@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use etg_core::{DecodeError, Gaps, PartSummary, Tallies, WindowId};
 use etg_planner::{Event, Planner, Progress};
 use etg_rpc::protocol::{Answer, Call, CallError, Enclosure, Health, Node};
-use etg_rpc::{Collectors, Readable, Watchdog};
+use etg_rpc::{Collectors, NodeKey, Readable, Watchdog};
 use etg_span::Shard;
 use etg_store::{Compression, Manifest, PartStatus, PartWriter, Store, StoredPlan};
 use futures::future::try_join;
@@ -44,8 +44,10 @@ pub struct Assembler {
     pub watchdog: Arc<Watchdog>,
     /// While this node's coordinator is the leader: the planner, once it has read the stored plans.
     pub leadership: Mutex<Option<Option<Planner>>>,
-    /// Its place among the assemblers, once it has a coordinator.
-    pub place: Mutex<Option<u32>>,
+    /// Its key among the assemblers, once it has a coordinator.
+    pub key: Mutex<Option<NodeKey>>,
+    /// When it was last asked for a part.
+    pub asked_at: Mutex<Option<Instant>>,
     /// Once it has a coordinator: its machine's clock showed the first of these at the second.
     pub clock: Mutex<Option<(etg_stream::BootTime, Instant)>>,
     /// How long it had waited for the store when it was made, and when that was.
@@ -99,7 +101,8 @@ impl Assembler {
             has_threads: false,
             tables: Tables::default(),
             waiting_replies: WaitingReplies::new(limits.parts.saturating_mul(limits.replies_bytes)),
-            place: Mutex::default(),
+            key: Mutex::default(),
+            asked_at: Mutex::default(),
             clock: Mutex::default(),
             stages: Default::default(),
             work: Arc::default(),
@@ -116,10 +119,10 @@ impl Assembler {
         }
     }
 
-    /// Goes on with these collectors. A coordinator that is running must be started again.
-    pub fn set_collectors(&self, collectors: Vec<(Arc<dyn Node>, Readable)>) {
-        *self.collectors.lock().unwrap() =
-            Arc::new(Collectors::new(collectors, self.manifest.clone()));
+    /// Goes on with these collectors. Its coordinator must be told too.
+    pub fn set_collectors(&self, collectors: Vec<(NodeKey, Arc<dyn Node>, Readable)>) {
+        let current = &mut *self.collectors.lock().unwrap();
+        *current = Arc::new(current.succeeded_by(collectors));
     }
 
     /// The collectors that are known now.
@@ -202,7 +205,7 @@ impl Assembler {
             stuck_for: Some(self.watchdog.stalled()).filter(|&it| it > limit).max(cut_off_for),
             is_leaving: self.is_leaving.load(Relaxed),
             planning: self.leadership.lock().unwrap().as_ref().map(next_window),
-            place: *self.place.lock().unwrap(),
+            key: *self.key.lock().unwrap(),
             clock: self
                 .clock
                 .lock()
@@ -359,6 +362,7 @@ impl Node for Assembler {
                 Err(CallError::Declined("it is leaving".into()))
             }
             Call::Assemble { window, shard, cut_off, enclosure } => {
+                *self.asked_at.lock().unwrap() = Some(Instant::now());
                 self.collectors().avoid_cut_off(&cut_off);
                 let (summary, tallies) = self.assemble(window, shard, enclosure).await?;
                 Ok(Answer::Assembled(summary, tallies))

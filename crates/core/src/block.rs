@@ -124,7 +124,7 @@ impl Block {
 /// the purpose of finding a block's index it is another node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeIncarnation {
-    /// The collector's place in the list of collectors.
+    /// The collector's key: its place in a list, or a hash of the address that it has announced.
     pub node: u32,
     /// Greater for each later run of that collector.
     pub incarnation: u64,

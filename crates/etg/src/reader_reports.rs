@@ -14,6 +14,7 @@ use etg_core::Version;
 use etg_export::finish_logging_losses;
 use etg_status::STORE_TIMEOUT;
 use etg_store::{Location, ReaderHealth, ReaderKind, ReaderReport, Store, StoreError};
+use futures::future::OptionFuture;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
@@ -23,6 +24,7 @@ use crate::node::supervised;
 
 /// A reader that fails at once, and is restarted again and again, reports only its failure.
 const FIRST_DELAY: Duration = Duration::from_millis(500);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 const LAST_WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the `result` of `etg command`. If that has stopped at a damaged object, it tells `etg status` first.
@@ -53,12 +55,13 @@ struct Reporter {
 
 impl Reporting {
     /// Reports what `check` returns from now on. It also handles SIGINT and SIGTERM: a reader that is stopped
-    /// on purpose deletes its report, so that it is not missed, and then exits.
+    /// on purpose gets a moment to `hand_over`, deletes its report, so that it is not missed, and then exits.
     pub fn start(
         location: &Location,
         kind: ReaderKind,
         name: String,
         check: impl AsyncFn(&Store) -> Option<ReaderHealth> + Send + 'static,
+        hand_over: impl Future<Output = ()> + Send + 'static,
     ) -> Result<Self> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let (mut interrupt, mut terminate) = {
@@ -75,7 +78,10 @@ impl Reporting {
                     _ = interrupt.recv() => (None, true),
                     _ = terminate.recv() => (None, true),
                 };
-                _ = timeout(LAST_WRITE_TIMEOUT, reporter.conclude(error)).await;
+                let conclude = timeout(LAST_WRITE_TIMEOUT, reporter.conclude(error));
+                let hand_over =
+                    OptionFuture::from(is_signalled.then(|| timeout(HANDOVER_TIMEOUT, hand_over)));
+                _ = tokio::join!(conclude, hand_over);
                 is_signalled
             });
             if is_signalled {

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
 use etg_store::{ExporterName, ReaderHealth, Share, Store};
+use tokio::sync::oneshot;
 
 use crate::count::Count;
 use crate::position::{Position, count_expired};
@@ -23,6 +24,8 @@ struct Process {
     /// How the other processes of the export are doing.
     others: Vec<ReaderHealth>,
     is_reported_by_another: bool,
+    /// Asks the process to leave its shares to the others. It is set while there may be others.
+    departure: Option<oneshot::Sender<oneshot::Sender<()>>>,
 }
 
 /// The health of one share.
@@ -41,6 +44,22 @@ impl Health {
         let (own, process) = (self.of_this_process(), self.0.lock().unwrap());
         worst(own.into_iter().chain(process.others.clone()))
             .filter(|_| !process.is_reported_by_another)
+    }
+
+    /// Returns once this process, which is about to exit, has left its shares to the others.
+    pub async fn hand_over(&self) {
+        let (departure, (done, is_done)) =
+            (self.0.lock().unwrap().departure.take(), oneshot::channel());
+        if departure.is_some_and(|it| it.send(done).is_ok()) {
+            _ = is_done.await;
+        }
+    }
+
+    /// Hears of a call of [`Self::hand_over`], which then waits until the sender that it has passed is dropped.
+    pub(crate) fn departure(&self) -> oneshot::Receiver<oneshot::Sender<()>> {
+        let (sender, receiver) = oneshot::channel();
+        self.0.lock().unwrap().departure = Some(sender);
+        receiver
     }
 
     pub(crate) fn of_this_process(&self) -> Option<ReaderHealth> {

@@ -31,6 +31,7 @@ mod reading;
 mod registration;
 mod routing;
 mod sharing;
+mod team;
 mod trace;
 mod trace_state;
 mod unavailable;
@@ -62,3 +63,4 @@ pub enum ExportError {
         target: u32,
     },
 }
+pub use sharing::Sharing;

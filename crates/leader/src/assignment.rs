@@ -1,14 +1,16 @@
 //! Which assembler works on each shard of the table of traces.
 //!
-//! Each shard has a *home*, which follows from the numbers of shards and assemblers. The assembler that has its table is its
+//! Each shard has a *home*, which follows from the number of shards and the [team](Team::homes). The assembler that has its table is its
 //! *owner*. Moving a shard is a takeover, which takes up to seconds, so that happens in only three ways:
 //!
 //! 1. The owner makes no progress. The call for a part is then hedged, and whoever answers it becomes the owner.
-//! 2. The home is healthy again. It is then asked for the shard's parts *as well*, and so builds its table while the owner goes
+//! 2. The home is healthy again, or is another since assemblers have come or gone. It is then asked for the shard's parts *as well*, and so builds its table while the owner goes
 //!    on. It becomes the owner once it keeps up, so no trace waits for that takeover.
 //! 3. The owner is [far slower](super::lag) than the others, and one that is asked beside it answers first.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use etg_core::{Sharding, WindowId};
@@ -16,6 +18,7 @@ use etg_span::Shard;
 use tokio::time::Instant;
 
 use super::lag::Lags;
+use super::team::Team;
 
 /// An assembler that has just failed may fail again. So a stand-in keeps a shard to itself for this many times as long as its
 /// takeover has taken, within these bounds.
@@ -31,7 +34,9 @@ const CATCH_UP_MAX: Duration = Duration::from_secs(20);
 
 /// The owners of all shards.
 pub struct Assignment {
-    assemblers: usize,
+    team: Arc<Team>,
+    /// The homes of the shards, for each sharding that is in use.
+    homes: BTreeMap<Sharding, Vec<usize>>,
     /// Only shards that have moved have an entry.
     owners: BTreeMap<(Sharding, u32), Owner>,
     /// The last two windows that were begun.
@@ -51,9 +56,10 @@ struct Owner {
 }
 
 impl Assignment {
-    pub fn new(assemblers: usize) -> Self {
+    pub fn new(team: Arc<Team>) -> Self {
         Self {
-            assemblers,
+            team,
+            homes: BTreeMap::new(),
             owners: BTreeMap::new(),
             newest: Default::default(),
             lags: Default::default(),
@@ -67,12 +73,38 @@ impl Assignment {
             self.lags = (sharding, Lags::default());
         }
         self.owners.retain(|&(it, _), _| it >= earlier.unwrap_or(sharding));
+        self.homes.retain(|&it, _| it >= earlier.unwrap_or(sharding));
+        self.homes.entry(sharding).or_insert_with(|| self.team.homes(sharding.count));
     }
 
-    /// If there are assemblers to spare, the first gets no shard, as it is the usual leader.
+    /// Goes on with another `team`. Each shard stays with its owner, even one that has left, until its new home keeps up.
+    pub fn set_team(&mut self, team: Arc<Team>) {
+        for (&sharding, homes) in &mut self.homes {
+            let former = std::mem::replace(homes, team.homes(sharding.count));
+            for ((shard, node), &home) in (0..).zip(former).zip(homes.iter()) {
+                if node != home {
+                    let (since, alone_until, home_took) =
+                        (self.newest[1], Instant::now(), Duration::MAX);
+                    let staying =
+                        Owner { node, since, alone_until, home_took, was_outpaced: false };
+                    self.owners.entry((sharding, shard)).or_insert(staying).home_took = home_took;
+                }
+            }
+        }
+        for owner in self.owners.values_mut().filter(|it| team.nodes().all(|node| node != it.node))
+        {
+            owner.alone_until = owner.alone_until.min(Instant::now());
+        }
+        self.team = team;
+    }
+
+    /// The homes of all shards. A window that is far behind may have a sharding which is no longer kept.
+    fn homes(&self, sharding: Sharding) -> Cow<'_, [usize]> {
+        self.homes.get(&sharding).map_or_else(|| self.team.homes(sharding.count).into(), Cow::from)
+    }
+
     fn home(&self, sharding: Sharding, shard: u32) -> usize {
-        (shard as usize + usize::from((sharding.count as usize) < self.assemblers))
-            % self.assemblers
+        self.homes(sharding)[shard as usize]
     }
 
     fn owner(&self, sharding: Sharding, shard: Shard) -> usize {
@@ -83,13 +115,16 @@ impl Assignment {
     /// The order in which assemblers are asked for the parts of `shard`: its owner, and then those without a shard before the
     /// others. The shards of one assembler go to different stand-ins.
     pub fn order(&self, sharding: Sharding, shard: Shard) -> Vec<usize> {
-        let (owner, count) = (self.owner(sharding, shard), sharding.count as usize);
-        let others = (owner + 1..self.assemblers).chain(0..owner);
-        let (mut spare, mut busy): (Vec<_>, Vec<_>) = others.partition(|&node| node > count);
-        for (nodes, turn) in [
-            (&mut spare, shard.index() as usize),
-            (&mut busy, shard.index() as usize / self.assemblers),
-        ] {
+        let (owner, homes) = (self.owner(sharding, shard), self.homes(sharding));
+        let mut others = Vec::from_iter(self.team.nodes());
+        let (first, count) = (others[0], others.len());
+        others.rotate_left(self.team.rank(owner));
+        others.retain(|&node| node != owner);
+        let (mut spare, mut busy): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|node| *node != first && !homes.contains(node));
+        for (nodes, turn) in
+            [(&mut spare, shard.index() as usize), (&mut busy, shard.index() as usize / count)]
+        {
             let first = turn.checked_rem(nodes.len()).unwrap_or(0);
             nodes.rotate_left(first);
         }

@@ -18,7 +18,7 @@ impl Reading {
 
 pub struct Clocks {
     own: Reading,
-    /// By the assemblers' places.
+    /// By the assemblers' numbers.
     others: Mutex<BTreeMap<usize, Reading>>,
 }
 
@@ -37,8 +37,8 @@ impl Clocks {
         self.others.lock().unwrap().values().map(|it| it.now()).collect()
     }
 
-    /// The assembler at `place` was `asked_at` this instant, and has answered with that `time`.
-    pub fn hear(&self, place: usize, time: BootTime, asked_at: Instant) {
-        self.others.lock().unwrap().insert(place, Reading(time, asked_at));
+    /// The assembler `node` was `asked_at` this instant, and has answered with that `time`.
+    pub fn hear(&self, node: usize, time: BootTime, asked_at: Instant) {
+        self.others.lock().unwrap().insert(node, Reading(time, asked_at));
     }
 }

@@ -19,14 +19,15 @@ pub struct Survey {
 impl Driver<'_> {
     /// Looks at each copy of `streams`, if they are files and the reach is in time.
     pub async fn survey_copies(&self, streams: &[StreamId]) -> Option<Survey> {
-        if !self.collectors.must_compare_copies() {
+        let collectors = self.collectors();
+        if !collectors.must_compare_copies() {
             return None;
         }
-        let groups = self.collectors.in_groups(streams);
+        let groups = collectors.in_groups(streams);
         let ends = streams.iter().map(|&stream| (stream, Vec::new())).collect();
         let mut survey = Survey { ends, are_all_seen: true };
         for (ends, are_all_seen) in
-            join_all(groups.iter().map(|group| self.collectors.ends_of_copies(group))).await
+            join_all(groups.iter().map(|group| collectors.ends_of_copies(group))).await
         {
             survey.are_all_seen &= are_all_seen;
             for (copy, stream, end) in ends {

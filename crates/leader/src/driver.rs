@@ -13,13 +13,14 @@ use etg_rpc::protocol::CopyId;
 use etg_rpc::{Collectors, Peers, Throttle};
 use etg_store::StoreError;
 use etg_stream::StreamId;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
 use super::assignment::Assignment;
 use super::halt::{Halt, retry};
 use super::retention::Retainer;
 use super::standstills::Standstills;
+use super::team::Team;
 
 /// Why a leader has stopped planning.
 pub enum Outcome {
@@ -34,10 +35,10 @@ pub type Performed = Result<Option<Outcome>, Halt>;
 /// Drives one planner, which it keeps in the assembler so that its progress can be seen there.
 pub struct Driver<'a> {
     pub assembler: &'a Assembler,
-    pub id: usize,
+    /// The assemblers that are members now.
+    pub teams: watch::Receiver<Arc<Team>>,
     pub assemblers: &'a Peers,
     pub retainer: &'a Retainer,
-    pub collectors: Arc<Collectors>,
     /// The gaps that were accepted when the planner resumed.
     pub gaps: Mutex<Arc<Gaps>>,
     /// Notified when the planner has been given an event.
@@ -71,20 +72,20 @@ pub struct Driver<'a> {
 impl<'a> Driver<'a> {
     pub fn new(
         assembler: &'a Assembler,
-        id: usize,
+        teams: watch::Receiver<Arc<Team>>,
         assemblers: &'a Peers,
         retainer: &'a Retainer,
     ) -> Self {
+        let team = teams.borrow().clone();
         Self {
             assembler,
-            id,
+            teams,
             assemblers,
             retainer,
-            collectors: assembler.collectors(),
             gaps: Mutex::default(),
             for_standbys: Default::default(),
             changed: Notify::new(),
-            assignment: Mutex::new(Assignment::new(assemblers.count())),
+            assignment: Mutex::new(Assignment::new(team)),
             turns: Mutex::default(),
             fresh: Mutex::default(),
             queries: AtomicU64::new(0),
@@ -100,6 +101,15 @@ impl<'a> Driver<'a> {
             ambiguous_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),
         }
+    }
+
+    /// The collectors that are members now. A call keeps the list that it began with, and its retry gets the new one.
+    pub fn collectors(&self) -> Arc<Collectors> {
+        self.assembler.collectors()
+    }
+
+    pub fn team(&self) -> Arc<Team> {
+        self.teams.borrow().clone()
     }
 
     pub fn with_planner<T>(&self, work: impl FnOnce(&mut Planner) -> T) -> T {

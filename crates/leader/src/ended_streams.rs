@@ -11,8 +11,9 @@ use super::halt::Halt;
 impl Driver<'_> {
     /// The present ends of `ended` streams, as far as a collector tells them promptly. Their machine may be gone for good.
     pub async fn look_at_ended(&self, ended: &[StreamId]) -> Vec<(StreamId, StreamEnd)> {
-        let groups = self.collectors.in_groups(ended);
-        join_all(groups.iter().map(|group| self.collectors.ends_if_prompt(group))).await.concat()
+        let collectors = self.collectors();
+        let groups = collectors.in_groups(ended);
+        join_all(groups.iter().map(|group| collectors.ends_if_prompt(group))).await.concat()
     }
 
     /// Leaves an ended stream ended that was `found` without its `.done` file, unless no copy has one. Each copy gets its own, and
@@ -24,7 +25,7 @@ impl Driver<'_> {
         let mut confirmations = Vec::new();
         for (stream, end) in reopened {
             confirmations.push(async move {
-                let (copies, are_all_seen) = self.collectors.ends_of_copies(&[*stream]).await;
+                let (copies, are_all_seen) = self.collectors().ends_of_copies(&[*stream]).await;
                 let is_one_unseen = !are_all_seen && !copies.is_empty();
                 end.is_final = is_one_unseen || copies.iter().any(|(.., it)| it.is_final);
             });

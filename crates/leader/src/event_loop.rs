@@ -79,6 +79,7 @@ impl Driver<'_> {
         tasks.push(self.watch_log().boxed());
         tasks.push(self.count_spans().boxed());
         tasks.push(self.call_standbys().boxed());
+        tasks.push(self.follow_members(pace).boxed());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
@@ -97,6 +98,29 @@ impl Driver<'_> {
                 return Ok(outcome);
             }
         }
+    }
+
+    /// Has the planner and the assignment of shards go on with the nodes that are members at each time. Never returns.
+    async fn follow_members(&self, pace: Pace) -> Performed {
+        let mut teams = self.teams.clone();
+        while teams.changed().await.is_ok() {
+            let team = teams.borrow_and_update().clone();
+            let streams = self.gaps.lock().unwrap().stream_count();
+            let intervals =
+                self.intervals_per_stream(streams.max(self.assembler.manifest.streams.len()));
+            self.with_planner(|planner| planner.resize(pace, team.members.len(), intervals));
+            self.assignment.lock().unwrap().set_team(team);
+            self.changed.notify_one();
+        }
+        unreachable!("the coordinator outlives its driver")
+    }
+
+    /// How many intervals of each of so many `streams` are indexed at once.
+    fn intervals_per_stream(&self, streams: usize) -> usize {
+        if !self.assembler.manifest.has_record_offsets() {
+            return 1;
+        }
+        (2 * self.collectors().peers.count()).div_ceil(streams).clamp(2, INTERVALS_PER_STREAM_MAX)
     }
 
     /// Tells the planner which records need no longer count. Never returns.
@@ -166,16 +190,14 @@ impl Driver<'_> {
             store.fetch_copy_for(next_window).map(Ok)
         )?;
         let streams = gaps.stream_count().max(manifest.streams.len());
-        let intervals = (2 * self.collectors.peers.count()).div_ceil(streams);
-        let intervals = intervals.clamp(2, INTERVALS_PER_STREAM_MAX);
         // A file cannot be read from an offset alone, so there the gap is passed like one in the middle.
         let start = |n| if manifest.has_record_offsets() { gaps.resume_at(StreamId(n)) } else { 0 };
         let setup = Setup {
             settings: settings.clone(),
             first_positions: manifest.first_positions().into(),
             start_offsets: (0..streams as u32).map(start).collect(),
-            intervals_per_stream: if manifest.has_record_offsets() { intervals } else { 1 },
-            assemblers: self.assemblers.count(),
+            intervals_per_stream: self.intervals_per_stream(streams),
+            assemblers: self.team().members.len(),
             shard_key: xxhash_rust::xxh3::xxh3_64(&manifest.id.to_le_bytes()),
             pace,
         };

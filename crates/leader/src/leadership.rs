@@ -4,8 +4,8 @@
 //! and the leader whose plan is refused steps down. The rules here only avoid wasted work.
 //!
 //! - A standby probes the leader four times a second. When that is silent or stuck, the first healthy
-//!   assembler in the list takes over.
-//! - An assembler gives way only to one that agrees on its own place in the list. A stale name or a wrong `--id` may
+//!   member takes over. Members come and go without a change of leader.
+//! - An assembler gives way only to one that agrees on its own key. A stale name or a wrong `--id` may
 //!   lead it to itself or to a collector, and it would wait for that one for ever.
 //! - Leadership is not handed back, since every change costs traces a second of waiting. An assembler
 //!   that returns finds a healthy leader, and stands by.
@@ -16,6 +16,8 @@
 //!   while any of its steps is failing, a leader also looks for a newer plan, and starts again from there.
 //!   It does the same on finding a new gap, as it has not halted on the loss unless most collectors confirmed that.
 
+use std::convert::Infallible;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -24,9 +26,10 @@ use etg_assembler::Assembler;
 use etg_core::WindowId;
 use etg_planner::{Cause, Pace, Wait};
 use etg_rpc::protocol::{Health, Node};
-use etg_rpc::{Peers, Throttle};
+use etg_rpc::{NodeKey, Peers, Readable, Throttle};
 use etg_stream::BootTime;
 use futures::future::join_all;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
@@ -34,6 +37,7 @@ use super::clocks::Clocks;
 use super::driver::{Driver, Outcome};
 use super::halt::{Halt, retry};
 use super::retention::{Retainer, Retention};
+use super::team::{Assemblers, Member, Team};
 use super::wait_log::WaitLog;
 
 /// An assembler's thread may be busy with a part for some tens of milliseconds at a time.
@@ -49,12 +53,17 @@ const START_GRACE: Duration = Duration::from_secs(1);
 /// A leader that can reach the store makes a plan within this time, if it has anything to plan.
 const YIELD_INTERVAL: Duration = Duration::from_millis(700);
 
+/// An assembler that has withdrawn goes on for at least as long as it takes the others to hear of that, and at most until the end of this.
+const RELIEF_TIME: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(15);
+/// While traces come, each shard has a part more often than this.
+const UNASKED_FOR: Duration = Duration::from_millis(1_500);
+
 /// One assembler's part in planning, whether it is the leader or a standby.
 pub struct Coordinator {
     assembler: Arc<Assembler>,
-    /// This assembler's place among `assemblers`.
-    id: usize,
     assemblers: Peers,
+    /// Replaced whenever collectors or assemblers come or go.
+    team: watch::Sender<Arc<Team>>,
     pace: Pace,
     retainer: Retainer,
     warnings: Throttle,
@@ -71,29 +80,29 @@ impl Drop for Leading<'_> {
     }
 }
 
-/// Whether the node that answers for some place in the list takes that place for its own.
-fn is_in_its_place(&(place, health): &(usize, Health)) -> bool {
-    health.place == Some(place as u32)
+/// Whether the node that answers for a member takes that member's key for its own.
+fn is_itself((member, health): &(Member, Health)) -> bool {
+    health.key == Some(member.key)
 }
 
 impl Coordinator {
-    /// The coordinator of `assembler`, which is number `id` of `assemblers`. It is `now` on its machine.
+    /// The coordinator of `assembler`, which is one of `assemblers`. It is `now` on its machine.
     pub fn new(
         assembler: Arc<Assembler>,
-        id: usize,
-        assemblers: Vec<Arc<dyn Node>>,
+        assemblers: Assemblers,
         pace: Pace,
         retention: Retention,
         now: BootTime,
     ) -> Self {
-        assert!(id < assemblers.len(), "an assembler is one of the assemblers");
-        *assembler.place.lock().unwrap() = Some(id as u32);
+        *assembler.key.lock().unwrap() = Some(assemblers.own.0);
         *assembler.clock.lock().unwrap() = Some((now, Instant::now()));
+        let nodes = assemblers.members.iter().map(|(_, node)| node.clone()).collect();
+        let peers =
+            Peers::new("assembler", nodes, SILENCE_MIN).compared_with(assembler.watchdog.clone());
         Self {
-            assemblers: Peers::new("assembler", assemblers, SILENCE_MIN)
-                .compared_with(assembler.watchdog.clone()),
+            team: watch::Sender::new(Arc::new(Team::new(assemblers, &peers))),
+            assemblers: peers,
             assembler,
-            id,
             pace,
             retainer: Retainer::new(retention),
             warnings: Throttle::new(2, Duration::from_secs(10)),
@@ -101,14 +110,38 @@ impl Coordinator {
         }
     }
 
+    /// Goes on with these `collectors` and `assemblers`. A node that stays must come with the same connection as before.
+    pub fn set_members(
+        &self,
+        collectors: Vec<(NodeKey, Arc<dyn Node>, Readable)>,
+        assemblers: Assemblers,
+    ) {
+        self.assembler.set_collectors(collectors);
+        *self.assembler.key.lock().unwrap() = Some(assemblers.own.0);
+        self.team.send_replace(Arc::new(Team::new(assemblers, &self.assemblers)));
+    }
+
+    fn team(&self) -> Arc<Team> {
+        self.team.borrow().clone()
+    }
+
+    /// How many members come before this assembler in taking the lead.
+    fn rank(&self) -> usize {
+        let team = self.team();
+        team.rank(team.own.node)
+    }
+
     /// The exporters for which this node, when it last led, kept more than the limits of retention allow.
     pub fn retention_holders(&self) -> Vec<etg_store::Pin> {
         self.retainer.holders()
     }
 
-    /// The assemblers that it asks last, because it has found them silent or stuck.
+    /// The places of the assemblers that it asks last, because it has found them silent or stuck.
     pub fn suspected_assemblers(&self) -> Vec<usize> {
-        self.assemblers.suspects()
+        let team = self.team();
+        (0..team.members.len())
+            .filter(|&it| self.assemblers.is_suspect(team.members[it].node))
+            .collect()
     }
 
     /// The collectors that are cut off from the streams, which other collectors reach.
@@ -116,15 +149,41 @@ impl Coordinator {
         self.assembler.collectors().without_source()
     }
 
-    /// Runs for as long as the assembler does and its collectors are the same. Returns once all work
+    /// Runs for as long as the assembler does. Returns once all work
     /// is done, if this node was the leader then or has become it since.
     pub async fn run(&self) -> Result<(), Halt> {
-        let collectors = self.assembler.collectors();
         tokio::select! {
             biased;
-            never = collectors.watch() => match never {},
+            never = self.watch_collectors() => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.lead_when_needed() => result,
+        }
+    }
+
+    async fn watch_collectors(&self) -> Infallible {
+        let mut teams = self.team.subscribe();
+        loop {
+            let collectors = self.assembler.collectors();
+            tokio::select! {
+                biased;
+                _ = teams.changed() => {}
+                never = collectors.watch() => match never {},
+            }
+        }
+    }
+
+    /// Returns once this assembler, which has withdrawn from the members, is no longer asked for parts. Their new homes then have
+    /// its shards' tables, so no trace waits for a takeover. [`Self::run`] must go on meanwhile.
+    pub async fn await_relief(&self) {
+        let began = Instant::now();
+        while self.team().others().next().is_some() && began.elapsed() < RELIEF_TIME.end {
+            let asked_at = *self.assembler.asked_at.lock().unwrap();
+            if began.elapsed() >= RELIEF_TIME.start
+                && asked_at.is_none_or(|it| it.elapsed() >= UNASKED_FOR)
+            {
+                return;
+            }
+            sleep(PROBE_INTERVAL).await;
         }
     }
 
@@ -137,18 +196,19 @@ impl Coordinator {
     }
 
     async fn lead_when_needed(&self) -> Result<(), Halt> {
-        let grace_until = Instant::now() + START_GRACE * u32::from(self.id > 0);
+        let grace_until = Instant::now() + START_GRACE * u32::from(self.rank() > 0);
         // The newest plan that was found to be the work of a leader whom we cannot hear.
         let mut rival_plan = None;
         loop {
             let healthy = self.healthy_others().await;
             if let Some(&(leader, _)) = healthy.iter().find(|(_, health)| health.planning.is_some())
             {
-                self.follow(leader).await;
+                self.follow(leader.node).await;
                 rival_plan = None;
                 continue;
             }
-            let comes_first = |it: &(usize, Health)| it.0 < self.id && is_in_its_place(it);
+            let (team, rank) = (self.team(), self.rank());
+            let comes_first = |it: &(Member, Health)| team.rank(it.0.node) < rank && is_itself(it);
             if healthy.iter().any(comes_first) || Instant::now() < grace_until {
                 sleep(TAKEOVER_INTERVAL).await;
                 continue;
@@ -159,7 +219,7 @@ impl Coordinator {
             // If the store was away, the leader was probably stuck for that reason. It should go on, as
             // it alone knows when the backlog entered the streams.
             if asked.elapsed() > YIELD_INTERVAL
-                && self.assemblers.count() > 1
+                && team.others().next().is_some()
                 && self.leader_recovers().await
             {
                 continue;
@@ -182,8 +242,7 @@ impl Coordinator {
         const TRIES: usize = 3;
         for _ in 0..TRIES {
             sleep(YIELD_INTERVAL).await;
-            let others = (0..self.assemblers.count()).filter(|&it| it != self.id);
-            let healths = join_all(others.map(|it| self.probe(it))).await;
+            let healths = join_all(self.team().others().map(|it| self.probe(it.node))).await;
             let leaders =
                 healths.iter().flatten().filter(|it| it.planning.is_some() && !it.is_leaving);
             match leaders.map(Health::is_fit).max() {
@@ -203,10 +262,10 @@ impl Coordinator {
     }
 
     /// The other assemblers that answer a probe, and are neither stuck nor leaving. Suspects are not waited for.
-    async fn healthy_others(&self) -> Vec<(usize, Health)> {
-        let others = (0..self.assemblers.count())
-            .filter(|&it| it != self.id && !self.assemblers.is_suspect(it));
-        let probe = |other| async move { Some((other, self.probe(other).await?)) };
+    async fn healthy_others(&self) -> Vec<(Member, Health)> {
+        let team = self.team();
+        let others = team.others().filter(|it| !self.assemblers.is_suspect(it.node));
+        let probe = |other: Member| async move { Some((other, self.probe(other.node).await?)) };
         let answers = join_all(others.map(probe)).await;
         answers.into_iter().flatten().filter(|(_, health)| health.is_fit()).collect()
     }
@@ -230,13 +289,13 @@ impl Coordinator {
     async fn await_rival(&self) {
         loop {
             sleep(RIVAL_PROBE_INTERVAL).await;
-            let claim = |id: usize, health: Health| {
-                health.planning.map(|windows| (windows, std::cmp::Reverse(id)))
+            let (others, team) = (self.healthy_others().await, self.team());
+            let claim = |member: Member, health: Health| {
+                health.planning.map(|windows| (windows, std::cmp::Reverse(team.rank(member.node))))
             };
-            let others = self.healthy_others().await;
-            let own_claim = claim(self.id, self.assembler.health());
-            let mut others = others.into_iter().filter(is_in_its_place);
-            if others.any(|(id, health)| claim(id, health) > own_claim) {
+            let own_claim = claim(team.own, self.assembler.health());
+            let mut others = others.into_iter().filter(is_itself);
+            if others.any(|(member, health)| claim(member, health) > own_claim) {
                 return;
             }
         }
@@ -289,12 +348,13 @@ impl Coordinator {
 
     /// Plans until all work is done, or until another leader has taken over. `latest` is the newest window.
     async fn lead(&self, latest: Option<WindowId>) -> Result<Outcome, Halt> {
-        if self.id > 0 {
+        if self.rank() > 0 {
             info!("this assembler plans now, as no other does");
         }
         *self.assembler.leadership.lock().unwrap() = Some(None);
         let _leading = Leading(&self.assembler);
-        let driver = Driver::new(&self.assembler, self.id, &self.assemblers, &self.retainer);
+        let driver =
+            Driver::new(&self.assembler, self.team.subscribe(), &self.assemblers, &self.retainer);
         let mut known = latest;
         let records_from = || {
             let leadership = self.assembler.leadership.lock().unwrap();

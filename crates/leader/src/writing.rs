@@ -141,7 +141,7 @@ impl Driver<'_> {
         let (started, mut enclosures) = (Instant::now(), enclosures.into_iter());
         let parts = stream::iter(plan.shards())
             .map(|shard| self.finish_part(&plan, shard, is_adopted, enclosures.next()));
-        let at_once = if plan.table.is_some() { usize::MAX } else { self.assemblers.count() };
+        let at_once = if plan.table.is_some() { usize::MAX } else { self.team().members.len() };
         let parts: Vec<_> = parts.buffer_unordered(at_once).boxed().try_collect().await?;
         self.observe_window(&plan, started);
         let parts: Vec<_> = parts.into_iter().flatten().collect();
@@ -236,18 +236,20 @@ impl Driver<'_> {
 
     /// The order in which assemblers are asked for a part of the window rule. Each is given parts in turn.
     fn in_turn(&self, plan: &Plan, shard: Shard) -> Vec<usize> {
-        let (turn, count) =
-            (plan.window.0.wrapping_mul(plan.shards.into()), self.assemblers.count());
+        let team = self.team();
+        let (turn, count) = (plan.window.0.wrapping_mul(plan.shards.into()), team.members.len());
         let first = (turn.wrapping_add(shard.index().into()) % count as u64) as usize;
-        let mut order = Vec::from_iter((first..count).chain(0..first));
+        let mut order = Vec::from_iter(team.nodes());
+        order.rotate_left(first);
         // Among many assemblers the leader is asked last, as a part would slow its planning.
-        order.sort_by_key(|&node| node == self.id && count >= 8);
+        order.sort_by_key(|&node| node == team.own.node && count >= 8);
         order
     }
 
     fn call_for(&self, window: WindowId, shard: Shard, enclosure: Option<Enclosure>) -> Call {
-        let cut_off =
-            self.collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX).collect();
+        let collectors = self.collectors();
+        let cut_off = collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX);
+        let cut_off = cut_off.map(|node| collectors.key(node)).collect();
         Call::Assemble { window, shard: shard.index(), cut_off, enclosure }
     }
 

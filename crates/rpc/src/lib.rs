@@ -15,7 +15,8 @@ mod throttle;
 mod watchdog;
 
 pub use dispatch::{
-    CallStatus, Collectors, Patience, Peers, Placement, Readable, Route, Witnesses,
+    CallStatus, Collectors, NodeKey, Patience, Peers, Placement, Readable, Route, Witnesses,
+    rendezvous_weight,
 };
 pub use protocol::{CallError, Node};
 pub use throttle::Throttle;

@@ -1,5 +1,8 @@
 //! The receivers' part of the status: whether spans can get in.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+
 use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState as Reported};
 use etg_planner::{LogProgress, Progress, ReceiverProgress, Task};
 use tokio::time::Instant;
@@ -24,6 +27,7 @@ impl ReceiverStatus {
         let silence = progress.silent_for.filter(|_| state == ReceiverState::Absent);
         Self {
             id: report.id,
+            address: report.answers_at,
             state,
             absent_seconds: silence.map(|silence| silence.as_secs_f64()),
             refused_requests: report.refused_requests,
@@ -61,8 +65,28 @@ impl ReceiverStatus {
             }
             ReceiverState::Absent => "is dead, paused or cut off from the log of requests",
         };
-        Some(format!("receiver {} {what}", self.id))
+        Some(format!("{} {what}", self.name()))
     }
+
+    /// What to call it, with its machine's address if that tells it from others.
+    pub fn name(&self) -> String {
+        match self.address.map(|it| it.ip()).filter(|it| *it != Ipv4Addr::LOCALHOST) {
+            Some(host) => format!("receiver {} ({host})", self.id),
+            None => format!("receiver {}", self.id),
+        }
+    }
+}
+
+/// Has the receivers go by their slots if their IDs do not tell them apart.
+pub fn with_distinct_ids(mut progress: Progress) -> Progress {
+    let mut ids = BTreeSet::new();
+    let mut running = progress.receivers.iter().filter(|it| !it.is_replaced);
+    if !running.all(|it| ids.insert(it.report.id)) {
+        for report in progress.receivers.iter_mut().map(|it| &mut it.report) {
+            report.id = report.claim.map_or(report.id, |claim| claim.slot);
+        }
+    }
+    progress
 }
 
 /// All receivers by their ID, without the processes that were replaced.

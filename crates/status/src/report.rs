@@ -93,6 +93,9 @@ pub struct Addresses {
     /// Whether they are called with the [store's own certificate](Tls::of_store) instead.
     #[serde(default)]
     pub uses_store_tls: bool,
+    /// Whether the assemblers have announced themselves in the store, and are in no list.
+    #[serde(default)]
+    pub are_announced: bool,
 }
 
 impl Addresses {

@@ -441,8 +441,11 @@ impl Sample {
 /// One receiver, as its reports in the log of requests show it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReceiverStatus {
-    /// Its `--id`.
+    /// Its `--id`, or its slot of the log if several receivers have one ID, as under `etg up --advertise`.
     pub id: u32,
+    /// Where it serves its metrics. It is known only with a log in a bucket.
+    #[serde(default)]
+    pub address: Option<std::net::SocketAddr>,
     /// What it is doing.
     pub state: ReceiverState,
     /// For how long it has made no report, if it is absent.

@@ -87,10 +87,14 @@ impl Watch {
         Self { assembler, store, manifest, state: Mutex::default() }
     }
 
+    /// The nodes that are members from now on.
+    pub fn set_members(&self, members: Members) {
+        self.state.lock().unwrap().members = members;
+    }
+
     /// Runs `coordinator` and watches it. If it halts, the reason is left in the store, where
     /// `etg status` finds it after the nodes have exited.
-    pub async fn over(&self, coordinator: &Coordinator, members: Members) -> Result<(), Halt> {
-        self.state.lock().unwrap().members = members;
+    pub async fn over(&self, coordinator: &Coordinator) -> Result<(), Halt> {
         let result = tokio::select! {
             biased;
             result = coordinator.run() => result,
@@ -253,11 +257,12 @@ impl Watch {
                 let (now, is_followed) = (Instant::now(), self.state.lock().unwrap().is_followed);
                 let interval =
                     if self.store.is_billed() { HEARTBEAT_INTERVAL } else { INFO_INTERVAL };
-                let is_due = |(at, was_followed): (Instant, Option<bool>)| {
-                    now >= at + interval || is_followed != was_followed
+                let addresses = self.state.lock().unwrap().members.addresses.clone();
+                let is_due = |(at, said): &(Instant, _)| {
+                    now >= *at + interval || *said != (is_followed, addresses.clone())
                 };
-                if written.is_none_or(is_due) && self.write_info().await {
-                    written = Some((now, is_followed));
+                if written.as_ref().is_none_or(is_due) && self.write_info().await {
+                    written = Some((now, (is_followed, addresses)));
                 }
                 use Condition::*;
                 let is_blocked = matches!(
@@ -294,7 +299,8 @@ impl Watch {
 
     /// Brings the tracker up to date with this node's planner, and reports on the whole cluster.
     pub(crate) fn overview(&self, is_brief: bool) -> Option<Overview> {
-        let (manifest, progress) = (&self.manifest, self.assembler.progress());
+        let (manifest, progress) =
+            (&self.manifest, self.assembler.progress().map(receivers::with_distinct_ids));
         let state = &mut *self.state.lock().unwrap();
         state.has_led |= progress.is_some();
         let readers = state.readers.statuses(self.store.reader_report_interval());

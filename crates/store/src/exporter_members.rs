@@ -7,6 +7,7 @@
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
 //! | `target`, `peer`, `sender`, `has-sent-HASH`, `partitions`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
+//! | `bell` | Replaced when a process has come or gone, or runs other shares |
 
 use futures::future::try_join_all;
 use object_store::path::Path;
@@ -25,7 +26,9 @@ pub struct Member {
     pub id: u64,
     /// Rises with each heartbeat, which shows without a clock that the process is alive.
     pub beat: u64,
-    /// The shares that it is exporting.
+    /// The time between its heartbeats.
+    pub beat_millis: u64,
+    /// The shares that it is exporting, or is about to.
     pub running: Vec<Share>,
     /// The shares that it knows to be exported up to the end of the streams.
     pub finished: Vec<Share>,
@@ -120,9 +123,33 @@ impl Store {
         self.make_durable(&name).await
     }
 
-    /// The last heartbeat of each process of `exporter`.
-    pub async fn members(&self, exporter: &ExporterName) -> Result<Vec<Member>, StoreError> {
+    /// The IDs of the processes of `exporter` that have a heartbeat.
+    pub async fn member_ids(&self, exporter: &ExporterName) -> Result<Vec<u64>, StoreError> {
         let names = self.list(Some(&exporter.folder().join(MEMBERS))).await?;
+        Ok(names.iter().filter_map(|it| u64::from_str_radix(it.filename()?, 16).ok()).collect())
+    }
+
+    /// Tells the processes of `exporter` to read the heartbeats now. The `nonce` must be random.
+    pub async fn ring_for_members(
+        &self,
+        exporter: &ExporterName,
+        nonce: u64,
+    ) -> Result<(), StoreError> {
+        self.ring(exporter.folder(), nonce).await
+    }
+
+    /// A number that differs after each call of [`Self::ring_for_members`].
+    pub async fn last_ring_for_members(&self, exporter: &ExporterName) -> Result<u64, StoreError> {
+        self.last_ring(exporter.folder()).await
+    }
+
+    /// The last heartbeat of each process of `exporter` that has one of these `ids`.
+    pub async fn members(
+        &self,
+        exporter: &ExporterName,
+        ids: &[u64],
+    ) -> Result<Vec<Member>, StoreError> {
+        let names = Vec::from_iter(ids.iter().map(|&id| member_name(exporter, id)));
         let members = try_join_all(names.iter().map(|name| self.get_if_intact(name))).await?;
         Ok(members.into_iter().flatten().collect())
     }

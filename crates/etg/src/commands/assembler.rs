@@ -4,23 +4,25 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use etg_assembler::{Assembler, AssemblerLimits, leave_room_for_partitions};
 use etg_leader::Coordinator;
 use etg_log::Log;
 use etg_planner::Pace;
 use etg_status::{Monitor, Role, Watch};
-use etg_store::{Manifest, Store, StoreError};
+use etg_store::{Manifest, NodeRole, Store, StoreError};
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 use tracing::warn;
 
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memory};
-use crate::node::members::{MemberFlags, Membership};
+use crate::node::members::{Board, MemberFlags, Membership, Own, Presence};
 use crate::node::shard_threads::ShardThreads;
 use crate::node::{NodeFlags, boot_time, following, identity, terminated, topic, upgrading};
 
+/// Assemblers that start together have all announced themselves after this time, and so agree on which of them leads.
+const JOINING_TIME: Duration = Duration::from_millis(300);
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -66,6 +68,11 @@ impl Args {
 }
 
 pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
+    ensure!(
+        args.node.advertise.is_some()
+            || !args.members.collectors.is_empty() && !args.members.assemblers.is_empty(),
+        "give each node --advertise HOST, so that they find each other in the store, or list them with --collectors and --assemblers"
+    );
     let name = args.id.map_or(args.node.listen.to_string(), |id| id.to_string());
     let (monitor, may_shed) = (Monitor::new(Role::Assembler, args.node.memory), args.may_shed());
     let (store, manifest, away_for) =
@@ -73,15 +80,20 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     init::check_config(&store, &manifest, cli).await?;
     let (log, _mark) = join_store(&args, &store, &manifest, &monitor).await?;
     let credentials = args.node.credentials(&manifest)?;
+    let board = Board::new(&store, &args.node.store.location);
+    let presence = args.node.presence(&store, NodeRole::Assembler);
+    let advertised = presence.as_ref().map(|it| it.own.address);
+    let own = Own { id: args.id, listen: args.node.listen, advertised };
     let mut membership =
-        Membership::discover(args.members, cli, &credentials, args.id, args.node.listen).await?;
+        Membership::discover(args.members, cli, &credentials, board.clone(), own).await?;
     let (collectors, streams) = (membership.collector_count(), manifest.streams.len());
     let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
     let limits = AssemblerLimits::for_store(memory, &manifest);
     let threads = ShardThreads::new(limits.parts)?;
     let pace = pace(memory, &threads, (args.min_shards, args.standby, may_shed), &store);
-    let collectors = membership.collectors(&manifest)?;
+    let collectors = membership.connect(&manifest, &args.node.tls)?.collectors;
+    let collectors = collectors.into_iter().map(|(_, node, streams)| (node, streams)).collect();
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits)
         .with_threads(threads.count > 1);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
@@ -95,31 +107,36 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     monitor.set_more_metrics(move |registry| timed.stages.register(registry));
     let mut terminated = std::pin::pin!(terminated(&monitor)?);
     let plan = async {
-        loop {
-            let collectors = membership.collectors(&manifest)?;
-            let nodes = collectors.iter().map(|(node, _)| node.clone()).collect();
-            assembler.set_collectors(collectors);
-            let (id, assemblers) = membership.assemblers()?;
-            let members = membership.members(nodes, &assemblers, &args.node.tls);
-            let retention = args.retention.resolve();
-            let coordinator = Coordinator::new(
-                assembler.clone(),
-                id,
-                assemblers,
-                pace,
-                retention,
-                boot_time::now(),
-            );
+        if let Some(presence) = &presence {
             tokio::select! {
                 biased;
-                () = &mut terminated => {}
-                () = membership.changed(&manifest, args.node.memory) => continue,
-                never = assembler.connect_to_collectors(id) => match never {},
-                planned = watch.over(&coordinator, members) => return Ok(planned?),
+                () = &mut terminated => return Ok(presence.withdraw().await),
+                () = join(presence, &board, &mut membership, &manifest, args.node.memory) => {}
             }
-            _ = timeout(args.node.drain, coordinator.leave()).await;
-            return Ok(());
         }
+        let first = membership.connect(&manifest, &args.node.tls)?;
+        let (retention, now) = (args.retention.resolve(), boot_time::now());
+        let coordinator =
+            Coordinator::new(assembler.clone(), first.assemblers, pace, retention, now);
+        let members =
+            follow_members(&mut membership, &args.node, (&assembler, &coordinator, &watch));
+        let is_relieved = async {
+            let Some(presence) = &presence else { return terminated.await };
+            tokio::select! {
+                () = terminated => presence.withdraw().await,
+                never = presence.stay() => match never {},
+            }
+            _ = timeout(args.node.drain * 3 / 5, coordinator.await_relief()).await;
+        };
+        tokio::select! {
+            biased;
+            () = is_relieved => {}
+            Err(error) = members => return Err(error),
+            planned = watch.over(&coordinator) => return Ok(planned?),
+        }
+        let time_left = if presence.is_some() { args.node.drain * 2 / 5 } else { args.node.drain };
+        _ = timeout(time_left, coordinator.leave()).await;
+        Ok(())
     };
     let tending = log.as_ref().map(|log| tend_log(log, &assembler, &manifest));
     tokio::select! {
@@ -131,6 +148,42 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(never) = OptionFuture::from(tending) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
+    }
+}
+
+/// Announces this assembler, and finds the others.
+async fn join(
+    presence: &Presence,
+    board: &Board,
+    membership: &mut Membership,
+    manifest: &Manifest,
+    memory_bytes: u64,
+) {
+    presence.join().await;
+    // If either fails, some dead nodes are asked in vain for a while, or the others are found a little later.
+    _ = tokio::join!(
+        board.withdraw_dead(presence.own.address.ip()),
+        tokio::time::sleep(JOINING_TIME)
+    );
+    _ = membership.refresh(manifest, memory_bytes).await;
+}
+
+/// Tells the assembler, its coordinator and its watch of the members, at once and after each change.
+async fn follow_members(
+    membership: &mut Membership,
+    node: &NodeFlags,
+    (assembler, coordinator, watch): (&Assembler, &Coordinator, &Watch),
+) -> Result<Infallible> {
+    loop {
+        let connections = membership.connect(&assembler.manifest, &node.tls)?;
+        let own_key = connections.assemblers.own.0;
+        coordinator.set_members(connections.collectors, connections.assemblers);
+        watch.set_members(connections.members);
+        tokio::select! {
+            biased;
+            () = membership.changed(&assembler.manifest, node.memory) => {}
+            never = assembler.connect_to_collectors(own_key as usize) => match never {},
+        }
     }
 }
 

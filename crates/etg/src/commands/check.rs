@@ -11,14 +11,14 @@ use etg_rpc::grpc::{CallLimits, Credentials};
 use etg_rpc::protocol::Call;
 use etg_span::Format;
 use etg_status::ClusterInfo;
-use etg_store::Manifest;
+use etg_store::{Announcement, Manifest, NodeRole};
 use etg_stream::StreamId;
 use futures::future::join_all;
 
 use super::{assembler, collector, init, receiver};
 use crate::config::{self, Config};
 use crate::flags::{bounds, spare_memory};
-use crate::node::members::{Directory, Member};
+use crate::node::members::{Board, Directory, Member, MemberFlags};
 use crate::terminal::say;
 use crate::usage::in_one_line;
 
@@ -77,8 +77,22 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
             Credentials { store_id: 0, tls: None, zone: None },
             CallLimits::COLLECTOR,
         );
-        let collectors = directory.members(&roles.assembler.members.collectors).await;
-        let assemblers = directory.members(&roles.assembler.members.assemblers).await;
+        let mut collectors = directory.members(&roles.assembler.members.collectors).await;
+        let mut assemblers = directory.members(&roles.assembler.members.assemblers).await;
+        if !args.offline {
+            // A store that cannot be read has its own finding.
+            let announced = announced_nodes(&roles).await.unwrap_or_default();
+            let MemberFlags { collectors: listed_collectors, assemblers: listed_assemblers } =
+                &roles.assembler.members;
+            for node in announced {
+                match node.role {
+                    NodeRole::Collector if listed_collectors.is_empty() => &mut collectors,
+                    NodeRole::Assembler if listed_assemblers.is_empty() => &mut assemblers,
+                    _ => continue,
+                }
+                .push(Member::announced(node.address));
+            }
+        }
         findings.say("nodes", count_nodes(&roles, collectors.len(), assemblers.len()));
         if let Some(receiver) = &roles.receiver {
             let text = if args.offline {
@@ -93,7 +107,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
             && let Some(found) = findings.note("streams", try_streams(&roles).await)
         {
             let stored = findings.note("store", roles.init.try_store(&found).await).flatten();
-            findings.say("readers", count_readers(&found, &collectors));
+            if !roles.assembler.members.collectors.is_empty() {
+                findings.say("readers", count_readers(&found, &collectors));
+            }
             let nodes = [&collectors[..], &assemblers].concat();
             findings.say("calls", try_nodes(&roles, &nodes).await);
             manifest = found;
@@ -101,7 +117,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<ExitCode> {
                 manifest.settings = stored.settings;
             }
         }
-        findings.say("memory", judge_memory(&roles, &manifest, collectors.len(), args.rate));
+        findings.say("memory", judge_memory(&roles, &manifest, collectors.len().max(1), args.rate));
     }
     if !args.command.is_empty() {
         findings.say("command", check_command(cli, args.command));
@@ -138,7 +154,19 @@ fn read_roles(cli: &clap::Command) -> Result<(Roles, String)> {
     Ok((roles, format!("{input}, {}", bounds::flags(&settings))))
 }
 
+async fn announced_nodes(roles: &Roles) -> Result<Vec<Announcement>> {
+    let (store, _) = roles.init.store.open().await?;
+    Ok(Board::new(&store, &roles.init.store.location).nodes().await?)
+}
+
 fn count_nodes(roles: &Roles, collectors: usize, assemblers: usize) -> Result<String> {
+    let MemberFlags { collectors: listed_collectors, assemblers: listed_assemblers } =
+        &roles.assembler.members;
+    if collectors == 0 && listed_collectors.is_empty()
+        || assemblers == 0 && listed_assemblers.is_empty()
+    {
+        return Ok("they are not listed, so each needs --advertise".into());
+    }
     ensure!(collectors > 0 && assemblers > 0, "DNS knows of no collector, or of no assembler");
     spare_memory(roles.assembler.node.memory, collectors, 0, "memory")?;
     let caution = if assemblers == 1 { "; with one, nothing takes over from it" } else { "" };

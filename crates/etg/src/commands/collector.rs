@@ -9,11 +9,14 @@ use anyhow::Result;
 use etg_collector::{Collector, CollectorLimits};
 use etg_rpc::protocol::CopyId;
 use etg_status::{Monitor, Role};
-use tokio::time::timeout;
+use etg_store::NodeRole;
+use futures::FutureExt;
+use tokio::time::{sleep, timeout};
 
 use super::init;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
+use crate::node::members::REFRESH_INTERVAL;
 use crate::node::{NodeFlags, boot_time, supervised, terminated};
 use crate::report_calls;
 
@@ -75,11 +78,23 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         _ => collector,
     };
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
-    let leave = async {
+    let presence = args.node.presence(&store, NodeRole::Collector);
+    let hand_over = async {
         terminated.await;
         _ = timeout(args.node.drain, collector.leave()).await;
     };
+    let leave = async {
+        let Some(presence) = &presence else { return hand_over.await };
+        // It stays a member for as long as assemblers ask for the blocks that it has indexed.
+        tokio::select! {
+            () = hand_over => presence.withdraw().await,
+            never = presence.join().then(|()| presence.stay()) => match never {},
+        }
+        // Until they have heard that it is gone, they would take a closed port for a failure.
+        sleep(args.node.drain.min(REFRESH_INTERVAL * 3 / 2)).await;
+    };
     tokio::select! {
+        biased;
         served = args.node.serve(monitor.serve(collector.clone()), Role::Collector, &store, &manifest) => served,
         () = leave => Ok(()),
         never = collector.watch_streams() => match never {},

@@ -7,13 +7,13 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use clap::{Args, FromArgMatches};
 use etg_export::otlp::Variable;
-use etg_export::{Classes, ExportError, Health, Selection, kafka, otlp};
+use etg_export::{Classes, ExportError, Health, Selection, Sharing, kafka, otlp};
 use etg_kafka::Address;
 use etg_policy::SpanCondition;
 use etg_span::Format;
 use etg_store::{ExporterName, Manifest, ReaderKind, Share, Store};
 
-use crate::flags::{KafkaConfigFlag, StoreFlag};
+use crate::flags::{KafkaConfigFlag, MEMORY_DEFAULT, StoreFlag, memory_bytes};
 use crate::node::supervised;
 use crate::probes::ProbesFlag;
 use crate::reader_reports::Reporting;
@@ -51,6 +51,23 @@ struct SharesFlag {
     /// power of two, and can be raised but not lowered
     #[arg(long = "shares", default_value_t = 1, value_name = "N", value_parser = share_count)]
     count: u32,
+    /// How often this copy writes to the store that it is alive, if there may be several shares. The others take over after three or four times as long
+    #[arg(long, default_value = "1s", value_name = "TIME", value_parser = heartbeat)]
+    heartbeat: Duration,
+    /// The memory budget. It limits how far the exporter reads ahead
+    #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
+    memory: u64,
+}
+
+impl SharesFlag {
+    fn sharing(&self) -> Sharing {
+        Sharing {
+            count: self.count,
+            count_max: 1,
+            heartbeat: self.heartbeat,
+            memory_bytes: self.memory,
+        }
+    }
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -150,6 +167,9 @@ pub struct OtlpArgs {
     probes: ProbesFlag,
     #[command(flatten)]
     shares: SharesFlag,
+    /// Raise --shares up to this number whenever more copies run than there are shares
+    #[arg(long, default_value_t = 1, value_name = "N", value_parser = share_count)]
+    shares_max: u32,
     /// The receiver, such as http://jaeger:4317. https means TLS
     #[arg(long, value_name = "URL", env = Variable::ENDPOINT.name(), value_parser = endpoint)]
     #[arg(hide_env_values = true)]
@@ -227,7 +247,11 @@ enum Compression {
 }
 
 pub async fn run(command: Command) -> Result<()> {
-    tokio::spawn(allocator::keep_within(REUSED_MEMORY_BYTES));
+    if let Command::Kafka(KafkaArgs { shares, .. }) | Command::Otlp(OtlpArgs { shares, .. }) =
+        &command
+    {
+        tokio::spawn(allocator::keep_within(REUSED_MEMORY_BYTES.min(shares.memory)));
+    }
     log::start("export".into());
     supervised::die_with_supervisor()?;
     match command {
@@ -269,7 +293,7 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
         is_name_chosen,
         topic,
         selection,
-        shares: args.shares.count,
+        shares: args.shares.sharing(),
         may_interleave: args.interleave,
         format: args.format,
         record_bytes_max: args.record_size,
@@ -301,7 +325,18 @@ fn report_on(store: &StoreFlag, name: ExporterName) -> Result<(Reporting, Health
     let health = Health::default();
     let watched = health.clone();
     let check = async move |store: &Store| watched.check(store).await;
-    Ok((Reporting::start(&store.location, ReaderKind::Exporter, name.to_string(), check)?, health))
+    let leaving = health.clone();
+    let hand_over = async move { leaving.hand_over().await };
+    Ok((
+        Reporting::start(
+            &store.location,
+            ReaderKind::Exporter,
+            name.to_string(),
+            check,
+            hand_over,
+        )?,
+        health,
+    ))
 }
 
 impl OtlpArgs {
@@ -350,7 +385,7 @@ impl OtlpArgs {
                 identity_pem: certificate?.zip(key?),
                 timeout,
             },
-            shares: self.shares.count,
+            shares: Sharing { count_max: self.shares_max, ..self.shares.sharing() },
             request_bytes_max: self.request_size,
             stops_on_rejection: self.stop_on_rejection,
         })
@@ -426,7 +461,12 @@ async fn to_otlp(args: OtlpArgs) -> Result<()> {
     Ok(())
 }
 
-fn share_count(text: &str) -> Result<u32, &'static str> {
+fn heartbeat(text: &str) -> Result<Duration, &'static str> {
+    let time = humantime::parse_duration(text).ok().filter(|it| (1..=60).contains(&it.as_secs()));
+    time.ok_or("write a time from 1s to 60s")
+}
+
+pub fn share_count(text: &str) -> Result<u32, &'static str> {
     let count =
         text.parse().ok().filter(|&it: &u32| it.is_power_of_two() && it <= Share::COUNT_MAX);
     count.ok_or("write 1, 2, 4, 8, 16, 32 or 64")

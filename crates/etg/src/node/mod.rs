@@ -14,32 +14,38 @@ pub mod suspension;
 pub mod topic;
 pub mod upgrading;
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use clap::builder::ArgPredicate;
 use etg_rpc::Node;
 use etg_rpc::grpc::{self, CallLimits, Credentials};
 use etg_status::{Monitor, Role};
-use etg_store::{Manifest, Store};
+use etg_store::{Manifest, NodeRole, Store};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::info;
 
 use self::certificates::WatchedFiles;
 use self::ending::Watched;
+use self::members::{Board, Presence};
 use crate::allocator;
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes, tls};
 use crate::log::LogFlags;
 
 #[derive(clap::Args)]
 pub struct NodeFlags {
-    /// The address to answer on. Any but loopback needs --tls
+    /// The address to answer on. Any but loopback needs --tls. With --advertise, the default is 0.0.0.0:7400
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400")]
+    #[arg(default_value_if("advertise", ArgPredicate::IsPresent, "0.0.0.0:7400"))]
     pub listen: SocketAddr,
+    /// Announce in the store that this node is at this address, on the port of --listen. Assemblers then need no list of nodes
+    #[arg(long, value_name = "HOST", value_parser = advertised_host)]
+    pub advertise: Option<IpAddr>,
     #[command(flatten)]
     pub tls: TlsFlags,
     /// This node's availability zone. Spans are sent uncompressed within a zone, which saves CPU
@@ -59,6 +65,15 @@ pub struct NodeFlags {
     metrics: Option<SocketAddr>,
     #[command(flatten)]
     log: LogFlags,
+}
+
+/// Parses `--advertise`. Of the addresses of a name, IPv4 is preferred.
+pub fn advertised_host(text: &str) -> Result<IpAddr, &'static str> {
+    let addresses =
+        std::net::ToSocketAddrs::to_socket_addrs(&(text.trim_matches(['[', ']']), 0)).ok();
+    let address = addresses.and_then(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
+    let host = address.map(|it| it.ip()).filter(|it| !it.is_unspecified());
+    host.ok_or("write the IP address or the name at which the other machines reach this one, without a port")
 }
 
 /// Whether a node has installed its handler, and so hands its work over after SIGTERM.
@@ -100,7 +115,22 @@ pub fn stopped_by(kind: SignalKind, monitor: &Monitor) -> Result<impl Future<Out
 
 impl NodeFlags {
     pub fn check_listen(&self) -> Result<()> {
+        ensure!(
+            self.advertise.is_none_or(|host| {
+                let own = self.listen.ip();
+                let is_reached =
+                    host == own || !own.is_loopback() && (own.is_ipv6() || host.is_ipv4());
+                is_reached && self.listen.port() != 0
+            }),
+            "no other node could reach this one at --advertise; give --listen that address and a port"
+        );
         self.tls.check_listen(self.listen)
+    }
+
+    /// This node's announcement as one of `role`, if it is to make one.
+    pub fn presence(&self, store: &Store, role: NodeRole) -> Option<Presence> {
+        let address = (self.advertise?, self.listen.port()).into();
+        Some(Presence::new(Board::new(store, &self.store.location), role, address))
     }
 
     /// Also returns for how long the store was [out of reach](StoreFlag::wait_timed).

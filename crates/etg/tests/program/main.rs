@@ -23,6 +23,7 @@ mod giant_spans;
 mod guides;
 mod hold;
 mod hostile;
+mod joining;
 mod json_forms;
 mod kafka;
 mod large_resources;

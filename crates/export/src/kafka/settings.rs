@@ -23,7 +23,7 @@ pub struct Settings {
     /// The compacted topic for the checkpoint, which is created if need be.
     pub checkpoints_topic: String,
     /// The export is divided into at least so many shares, which must be a power of two.
-    pub shares: u32,
+    pub shares: crate::Sharing,
     /// If the export is not divided yet, its shares are to divide the store's keys, and not the topic's partitions. Each then reads
     /// only its own parts, but its records may lie between the pieces of another's trace.
     pub may_interleave: bool,

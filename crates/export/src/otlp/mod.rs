@@ -82,7 +82,7 @@ pub struct Settings {
     /// The user says that the target is the backend to which the name's checkpoint belongs, however it differs.
     pub is_same_backend: bool,
     /// The export is divided into at least so many shares, which must be a power of two.
-    pub shares: u32,
+    pub shares: crate::Sharing,
     /// The maximum size of a request. It is lowered for a while if the receiver takes only smaller ones.
     pub request_bytes_max: usize,
     /// Whether to stop when the receiver calls spans invalid, instead of recording that and continuing.

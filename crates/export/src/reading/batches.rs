@@ -7,7 +7,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 use super::follower::Follower;
-use super::{BATCHES_BYTES, Batch, Budget, Sizes, Source};
+use super::{Batch, Budget, Sizes, Source};
 use crate::health::ShareHealth;
 use crate::position::Position;
 
@@ -80,7 +80,7 @@ async fn fill<T: Send + 'static>(
             }
         };
         let weight = batch.bytes * if batch.ends_within_a_trace() { PIECE_WEIGHT } else { 1 };
-        let permits = weight.min(BATCHES_BYTES) as u32;
+        let permits = weight.min(budget.batches_bytes) as u32;
         let _memory = budget.batches.clone().acquire_many_owned(permits).await.ok()?;
         let is_last = batch.is_last;
         place.send(Ok(spawn_blocking(move || Ready { encoded: encode(&batch), batch, _memory })));

@@ -37,17 +37,25 @@ const PAGES_BYTES: usize = 32 << 20;
 /// For batches, from when they are made until they are delivered. A batch takes up to three times its size meanwhile.
 const BATCHES_BYTES: usize = 64 << 20;
 
+/// What a process takes besides: its code, its connections, and a page and a batch that are being read.
+const BASE_BYTES: u64 = 48 << 20;
+
 /// The bytes that all shares of a process together may read ahead.
 #[derive(Clone)]
 pub struct Budget {
     pages: Arc<Semaphore>,
     batches: Arc<Semaphore>,
+    batches_bytes: usize,
 }
 
-impl Default for Budget {
-    fn default() -> Self {
-        let [pages, batches] = [PAGES_BYTES, BATCHES_BYTES].map(|it| Semaphore::new(it).into());
-        Self { pages, batches }
+impl Budget {
+    /// For a process that may use `memory_bytes`.
+    pub fn within(memory_bytes: u64) -> Self {
+        let spare_bytes = memory_bytes.saturating_sub(BASE_BYTES) as usize;
+        let (pages_bytes, batches_bytes) =
+            (PAGES_BYTES.min(spare_bytes / 8), BATCHES_BYTES.min(spare_bytes / 4));
+        let [pages, batches] = [pages_bytes, batches_bytes].map(|it| Semaphore::new(it).into());
+        Self { pages, batches, batches_bytes }
     }
 }
 

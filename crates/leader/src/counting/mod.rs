@@ -245,7 +245,7 @@ impl Driver<'_> {
         let batch = Batch {
             store: &self.assembler.store,
             manifest: &self.assembler.manifest,
-            collectors: &self.collectors,
+            collectors: &self.collectors(),
             plan: &plan,
             ledger: ledger.into(),
             is_ordered,

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout};
 
 use super::lost_source;
 use super::peers::{CallStatus, Patience, Peers, Witnesses};
-use super::placement::{Placement, Readable};
+use super::placement::{NodeKey, Placement, Readable};
 use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
 
@@ -31,6 +31,8 @@ pub struct Collectors {
     /// The collectors' health, and the calls to them.
     pub peers: Peers,
     pub(super) placement: Placement,
+    /// The place in the list of the collector with each key.
+    places: BTreeMap<NodeKey, usize>,
     pub(super) manifest: Arc<Manifest>,
     /// When the source was last found unavailable, and why.
     last_failure: Mutex<Option<(Instant, String)>>,
@@ -69,7 +71,24 @@ impl Collectors {
         let placement = Placement::new(manifest.streams.len(), &readable);
         let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
         peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
-        Self { peers, placement, manifest, last_failure: Mutex::default() }
+        let places = placement.keys.iter().copied().zip(0..).collect();
+        Self { peers, placement, places, manifest, last_failure: Mutex::default() }
+    }
+
+    /// The list that replaces this one. It keeps what is known of the health of those `collectors` that stay.
+    pub fn succeeded_by(&self, collectors: Vec<(NodeKey, Arc<dyn Node>, Readable)>) -> Self {
+        let (keys, collectors): (Vec<_>, _) =
+            collectors.into_iter().map(|(key, node, readable)| (key, (node, readable))).unzip();
+        let mut next = Self::new(collectors, self.manifest.clone());
+        next.peers.inherit_from(&self.peers);
+        next.places = keys.iter().copied().zip(0..).collect();
+        next.placement.keys = keys;
+        next
+    }
+
+    /// The key of the collector at this place in the list.
+    pub fn key(&self, node: usize) -> NodeKey {
+        self.placement.keys[node]
     }
 
     /// Looks for collectors that have lost their source, and gives suspects their work back.
@@ -86,11 +105,10 @@ impl Collectors {
         (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
     }
 
-    /// Takes another assembler's word that these are cut off, until they show otherwise.
-    pub fn avoid_cut_off(&self, nodes: &[usize]) {
-        for &node in
-            nodes.iter().filter(|&&it| it < self.peers.count() && !self.peers.has_lost_source(it))
-        {
+    /// Takes another assembler's word that those with these `keys` are cut off, until they show otherwise.
+    pub fn avoid_cut_off(&self, keys: &[NodeKey]) {
+        let nodes = keys.iter().filter_map(|key| self.places.get(key));
+        for &node in nodes.filter(|&&it| !self.peers.has_lost_source(it)) {
             lost_source::give_up_on(&self.peers, node);
             self.peers.found_slow.notify_one();
         }
@@ -107,7 +125,7 @@ impl Collectors {
         let ask = |node| {
             // An answer that is missed can cost traces a reach, which is worth some patience.
             let limit = self.peers.silence() * if self.peers.is_suspect(node) { 1 } else { 3 };
-            timeout(limit, self.peers.node(node).call(Call::Recall(period)))
+            timeout(limit, self.peers.call(node, Call::Recall(period)))
         };
         let mut answers = FuturesUnordered::from_iter((0..self.peers.count()).map(ask));
         while best.values().any(|&it| it != Availability::Steady)
@@ -140,7 +158,7 @@ impl Collectors {
                 let has_it = |&node: &usize| {
                     readers.binary_search(&node).is_ok() && self.peers.is_current(node, incarnation)
                 };
-                (Some(node as usize).filter(has_it), block.digest ^ block.start.offset)
+                (self.places.get(&node).copied().filter(has_it), block.digest ^ block.start.offset)
             }
             Route::Index(..) => (None, 0),
         }
@@ -268,5 +286,42 @@ impl Collectors {
             *self.last_failure.lock().unwrap() = Some((Instant::now(), reason.clone()));
         }
         Failure { cause, reason }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::{Bounds, Distance, Settings};
+
+    use super::*;
+
+    struct Unused;
+
+    #[async_trait::async_trait]
+    impl Node for Unused {
+        async fn call(&self, _: Call) -> Result<Answer, CallError> {
+            unreachable!("no call is made")
+        }
+    }
+
+    #[tokio::test]
+    async fn when_a_collector_leaves_only_its_own_blocks_move_and_suspects_stay_suspects() {
+        let settings =
+            Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
+        let manifest = Arc::new(Manifest::new(1, vec!["a.log".into()], settings));
+        let all =
+            Vec::from_iter((100..106).map(|key| (key, Arc::new(Unused) as Arc<dyn Node>, None)));
+        let before =
+            Collectors::new(vec![(Arc::new(Unused), None)], manifest).succeeded_by(all.clone());
+        before.peers.suspect(3, "it is silent");
+        let after = before.succeeded_by(all[1..].into());
+        for (digest, node) in (0..300).zip((100..106).cycle()) {
+            let (start, end, counts) = Default::default();
+            let block = Block { stream: StreamId(0), start, end, counts, digest };
+            let route = Route::Block(&block, NodeIncarnation { node, incarnation: 1 });
+            let [old, new] = [&before, &after].map(|it| it.key(it.destination(route).0.unwrap()));
+            assert!(old == node || node == 103);
+            assert!((new == old || old == 100) && new != 103);
+        }
     }
 }

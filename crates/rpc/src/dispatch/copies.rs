@@ -55,7 +55,7 @@ impl Collectors {
         let Some(&node) = nodes.iter().find(|&&node| !self.peers.is_suspect(node)) else {
             return Vec::new();
         };
-        let call = self.peers.node(node).call(Call::Ends(streams.to_vec()));
+        let call = self.peers.call(node, Call::Ends(streams.to_vec()));
         match timeout(self.peers.silence(), call).await {
             Ok(Ok(Answer::Ends(answer))) if answer.ends.len() == streams.len() => {
                 let ends = answer.ends.into_iter().map(|it| it.ok().filter(StreamEnd::is_possible));

@@ -120,7 +120,7 @@ async fn ping(
     kind: fn(Duration) -> Call,
     limit: Duration,
 ) -> Result<(), CallError> {
-    let call = collectors.node(node).call(kind(limit));
+    let call = collectors.call(node, kind(limit));
     match timeout(limit + collectors.silence(), call).await {
         Ok(Ok(Answer::Pinged)) => Ok(()),
         Ok(Err(error)) => Err(error),

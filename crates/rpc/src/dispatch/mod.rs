@@ -11,4 +11,4 @@ mod placement;
 
 pub use self::collectors::{Collectors, Route};
 pub use self::peers::{CallStatus, Patience, Peers, Witnesses};
-pub use self::placement::{Placement, Readable};
+pub use self::placement::{NodeKey, Placement, Readable, rendezvous_weight};

@@ -63,12 +63,14 @@ const NEW_REASON_INTERVAL: Duration = Duration::from_secs(30);
 const HINT_TIMEOUT: Duration = Duration::from_secs(2);
 const CONNECTS_AT_ONCE: usize = 16;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A node that leaves has handed its work over by then.
+const NUMBER_KEPT: Duration = Duration::from_secs(120);
 const PROBE: Call = Call::Probe { is_leaving: false };
 
 /// The nodes of one role, as one caller sees them.
 pub struct Peers {
     role: &'static str,
-    nodes: Vec<Arc<dyn Node>>,
+    nodes: Mutex<Vec<Arc<dyn Node>>>,
     silence_min: Duration,
     /// All read the same streams, and no copies of their own, of which one may be ahead of the others.
     pub(super) share_their_streams: bool,
@@ -90,6 +92,8 @@ pub struct Peers {
 
 #[derive(Clone, Copy)]
 struct NodeState {
+    /// When it ceased to be a member, if it has.
+    left_at: Option<Instant>,
     is_suspect: bool,
     /// When it last became a suspect, or ceased to be one.
     since: Instant,
@@ -106,6 +110,23 @@ struct NodeState {
     probed: Option<(Instant, Health)>,
     /// The copy of the files that it has named last.
     copy: Option<CopyId>,
+}
+
+impl NodeState {
+    fn new() -> Self {
+        Self {
+            left_at: None,
+            is_suspect: false,
+            since: Instant::now(),
+            backoff: Duration::ZERO,
+            incarnation: 0,
+            is_slow: false,
+            has_lost_source: false,
+            logged_reason: 0,
+            probed: None,
+            copy: None,
+        }
+    }
 }
 
 /// What a caller is told while its call is not answered yet.
@@ -186,17 +207,6 @@ impl Peers {
     /// No node counts as silent before `silence_min`.
     pub fn new(role: &'static str, nodes: Vec<Arc<dyn Node>>, silence_min: Duration) -> Self {
         assert!(!nodes.is_empty(), "a cluster needs a {role}");
-        let state = NodeState {
-            is_suspect: false,
-            since: Instant::now(),
-            backoff: Duration::ZERO,
-            incarnation: 0,
-            is_slow: false,
-            has_lost_source: false,
-            logged_reason: 0,
-            probed: None,
-            copy: None,
-        };
         Self {
             role,
             silence_min,
@@ -209,9 +219,53 @@ impl Peers {
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
             found_cut_off: Notify::new(),
-            states: Mutex::new(vec![state; nodes.len()]),
-            nodes,
+            states: Mutex::new(vec![NodeState::new(); nodes.len()]),
+            nodes: Mutex::new(nodes),
         }
+    }
+
+    /// Takes over what the `former` peers have found out about the nodes that are in both.
+    pub(super) fn inherit_from(&mut self, former: &Self) {
+        *self.latency.get_mut().unwrap() = *former.latency.lock().unwrap();
+        *self.unanswered_since.get_mut().unwrap() = *former.unanswered_since.lock().unwrap();
+        let (nodes, states) = (self.nodes.get_mut().unwrap(), self.states.get_mut().unwrap());
+        for (node, state) in nodes.iter().zip(states) {
+            if let Some(number) = former.number_of(node) {
+                *state = former.states.lock().unwrap()[number];
+            }
+        }
+    }
+
+    fn number_of(&self, node: &Arc<dyn Node>) -> Option<usize> {
+        self.nodes.lock().unwrap().iter().position(|it| Arc::ptr_eq(it, node))
+    }
+
+    /// Makes these the members, and returns their numbers. A node that stays keeps its number, so calls that are under way go on.
+    /// One that has left can still be called, until its number is given to another after two minutes.
+    pub fn set_members(&self, members: &[Arc<dyn Node>]) -> Vec<usize> {
+        let known = Vec::from_iter(members.iter().map(|node| self.number_of(node)));
+        let (mut nodes, mut states) = (self.nodes.lock().unwrap(), self.states.lock().unwrap());
+        for (number, state) in states.iter_mut().enumerate() {
+            let has_left = !known.contains(&Some(number));
+            state.left_at = has_left.then(|| state.left_at.unwrap_or_else(Instant::now));
+        }
+        let mut add = |node: &Arc<dyn Node>| {
+            let is_free = |it: &NodeState| it.left_at.is_some_and(|at| at.elapsed() > NUMBER_KEPT);
+            let Some(free) = states.iter().position(is_free) else {
+                nodes.push(node.clone());
+                states.push(NodeState::new());
+                return nodes.len() - 1;
+            };
+            (nodes[free], states[free]) = (node.clone(), NodeState::new());
+            free
+        };
+        members.iter().zip(known).map(|(node, known)| known.unwrap_or_else(|| add(node))).collect()
+    }
+
+    /// The numbers of the nodes that have not left.
+    fn members(&self) -> Vec<usize> {
+        let states = self.states.lock().unwrap();
+        (0..states.len()).filter(|&node| states[node].left_at.is_none()).collect()
     }
 
     /// From now on, a node that calls itself stuck is compared with the caller, which has this `watchdog`.
@@ -219,9 +273,9 @@ impl Peers {
         Self { watchdog, ..self }
     }
 
-    /// How many nodes there are.
+    /// How many nodes there are, with those that have left.
     pub fn count(&self) -> usize {
-        self.nodes.len()
+        self.nodes.lock().unwrap().len()
     }
 
     /// How long a node may give no sign of life before it counts as silent.
@@ -441,7 +495,7 @@ impl Peers {
             let is_working = health.is_some_and(|it| it.stuck_for <= Some(patience.while_stuck));
             Some((if is_working { Update::Working } else { Update::Silent }, false))
         });
-        let result = self.nodes[node].call(call).map(Update::Done).into_stream();
+        let result = self.call(node, call).map(Update::Done).into_stream();
         // The probes go on for ever, so the updates are made to end with the result.
         let updates = stream::unfold(
             Some(stream::select(result, probes).boxed()),
@@ -468,7 +522,7 @@ impl Peers {
 
     async fn probe_within(&self, node: usize, limit: Duration) -> Option<Health> {
         let started = Instant::now();
-        let answer = timeout(limit, self.nodes[node].call(PROBE)).await.ok()?;
+        let answer = timeout(limit, self.call(node, PROBE)).await.ok()?;
         // A handshake can fail after its call was hedged. A suspect gets no further call that would show why.
         if let Err(CallError::Unreachable(reason)) = &answer {
             self.log_if_new(node, reason);
@@ -495,15 +549,14 @@ impl Peers {
     /// Makes `call` to every node that is no suspect. Nothing may depend on its arrival.
     pub async fn hint(&self, call: Call) {
         let nodes = (0..self.count()).filter(|&node| !self.is_suspect(node));
-        join_all(nodes.map(|node| timeout(HINT_TIMEOUT, self.nodes[node].call(call.clone()))))
-            .await;
+        join_all(nodes.map(|node| timeout(HINT_TIMEOUT, self.call(node, call.clone())))).await;
     }
 
     /// Tells every node that this assembler is shutting down.
     pub async fn announce_leaving(&self) {
         let tell =
-            |node| timeout(self.silence(), Node::call(node, Call::Probe { is_leaving: true }));
-        join_all(self.nodes.iter().map(|node| tell(&**node))).await;
+            |node| timeout(self.silence(), self.call(node, Call::Probe { is_leaving: true }));
+        join_all(self.members().into_iter().map(tell)).await;
     }
 
     /// Returns once each node has answered a probe, which leaves a connection to it. Callers start at
@@ -515,7 +568,7 @@ impl Peers {
         let mut backoff = SUSPECT_PROBE_INTERVAL;
         while !unconnected.is_empty() {
             let tries = stream::iter(unconnected).map(|node| async move {
-                let answer = timeout(CONNECT_TIMEOUT, self.nodes[node].call(PROBE)).await;
+                let answer = timeout(CONNECT_TIMEOUT, self.call(node, PROBE)).await;
                 if let Ok(Ok(Answer::Health(health))) = &answer {
                     self.states.lock().unwrap()[node].copy = Some(health.copy);
                 }
@@ -576,8 +629,10 @@ impl Peers {
         self.states.lock().unwrap()[node].copy
     }
 
-    pub(super) fn node(&self, node: usize) -> &dyn Node {
-        &*self.nodes[node]
+    /// Makes `call` to `node` alone, and draws no conclusion.
+    pub(super) async fn call(&self, node: usize, call: Call) -> Result<Answer, CallError> {
+        let node = self.nodes.lock().unwrap()[node].clone();
+        node.call(call).await
     }
 
     /// Records that `node` has had `incarnation`, and returns whether no later one is known.
@@ -590,18 +645,20 @@ impl Peers {
     /// Gives suspects their work back when they answer again. Other nodes are polled only while none
     /// answers, a few at a time, so that a caller that was cut off and has no work learns of the end.
     pub async fn watch_suspects(&self) -> Infallible {
-        let mut all = (0..self.count()).cycle();
+        let mut polled = 0;
         loop {
             sleep(SUSPECT_PROBE_INTERVAL).await;
+            let members = self.members();
             if self.unanswered_since.lock().unwrap().is_some() {
-                let some = all.by_ref().take(CONNECTS_AT_ONCE.min(self.count()));
-                join_all(some.map(|node| self.probe(node))).await;
+                let turns = polled..polled + CONNECTS_AT_ONCE.min(members.len());
+                polled = turns.end;
+                join_all(turns.map(|turn| self.probe(members[turn % members.len()]))).await;
             }
             let states = self.states.lock().unwrap().clone();
             let is_due = |it: &NodeState| {
                 it.is_suspect && !it.has_lost_source && it.since.elapsed() >= it.backoff
             };
-            let due = (0..states.len()).filter(|&node| is_due(&states[node]));
+            let due = members.into_iter().filter(|&node| is_due(&states[node]));
             join_all(due.map(|node| self.recover_if_healthy(node))).await;
         }
     }

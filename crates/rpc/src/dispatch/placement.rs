@@ -8,6 +8,15 @@ use std::collections::BTreeSet;
 
 use etg_stream::StreamId;
 
+/// What all nodes know a node by. In a list of addresses it is the node's place. A node that has announced itself has a hash of
+/// its address instead, which stays the same while others come and go.
+pub type NodeKey = u32;
+
+/// How strongly the node with this `key` is preferred for `subject` (rendezvous hashing).
+pub fn rendezvous_weight(key: NodeKey, subject: u64) -> u64 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&u64::from(key).to_le_bytes(), subject)
+}
+
 /// The streams that a collector can read, or `None` if it can read all.
 pub type Readable = Option<BTreeSet<StreamId>>;
 
@@ -19,6 +28,8 @@ pub struct Placement {
     groups: Vec<Vec<usize>>,
     /// For each stream, its group and the collectors that are assigned to index it in turns.
     streams: Vec<(usize, Vec<usize>)>,
+    /// The key of each collector.
+    pub(super) keys: Vec<NodeKey>,
 }
 
 impl Placement {
@@ -50,7 +61,8 @@ impl Placement {
             groups.extend((group == groups.len()).then_some(able));
             (group, assigned)
         };
-        Self { streams: assigned.into_iter().enumerate().map(with_group).collect(), groups }
+        let streams = assigned.into_iter().enumerate().map(with_group).collect();
+        Self { streams, groups, keys: (0..).take(collectors.len()).collect() }
     }
 
     /// The group of `stream`. A stream that was added later shares the collectors of an earlier one.
@@ -85,10 +97,7 @@ impl Placement {
     pub fn by_rendezvous(&self, stream: StreamId, key: u64) -> impl Iterator<Item = usize> {
         let sorted = move || {
             let mut readers = self.readers(stream).to_vec();
-            let weight = |node: usize| {
-                xxhash_rust::xxh3::xxh3_64_with_seed(&(node as u64).to_le_bytes(), key)
-            };
-            readers.sort_by_cached_key(|&node| Reverse(weight(node)));
+            readers.sort_by_cached_key(|&node| Reverse(rendezvous_weight(self.keys[node], key)));
             readers
         };
         std::iter::once_with(sorted).flatten()

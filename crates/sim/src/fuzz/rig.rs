@@ -90,8 +90,7 @@ pub async fn plan(store: &Store, tap: impl Fn(&Call, &mut Answer) + Send + Sync 
     let pace = Pace { window_spans_max: 12, block_bytes: 120, shard_bytes: 100, ..Pace::default() };
     let coordinator = Coordinator::new(
         assembler.clone(),
-        0,
-        vec![assembler],
+        etg_leader::Assemblers::listed(vec![assembler], 0),
         pace,
         Retention::default(),
         etg_stream::BootTime::default(),

@@ -8,19 +8,24 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use etg_status::ClusterInfo;
-use etg_store::{Location, Store};
+use etg_store::{Location, NodeRole, Store};
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use crate::node::following;
+use crate::node::members::Board;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Fails if an assembler of `store` is running, or if one cannot be reached and the operator does not `assume_stopped` that.
 pub async fn check_stopped(store: &Store, location: &Location, assume_stopped: bool) -> Result<()> {
     let info = store.cluster_info::<ClusterInfo>().await?.unwrap_or_default();
-    let addresses = info.addresses.assemblers;
+    let announced = Board::new(store, location).nodes().await?.into_iter();
+    let announced = announced.filter(|it| it.role == NodeRole::Assembler);
+    // An assembler that has withdrawn its announcement is known to have stopped.
+    let listed = info.addresses.assemblers.into_iter().filter(|_| !info.addresses.are_announced);
+    let addresses = Vec::from_iter(listed.chain(announced.map(|it| it.address.to_string())));
     let answers = join_all(addresses.iter().map(|address| is_listening(address))).await;
     // A refusal may come from another machine with the same address, as on loopback. So the store is asked too.
     let is_running =

@@ -186,7 +186,7 @@ pub fn receivers(status: &ClusterStatus) -> Table {
             ReceiverState::Stopped => ("stopped", Tone::Faint),
         };
         let cells = vec![
-            format!("receiver {}", receiver.id),
+            receiver.name(),
             state.into(),
             count(receiver.refused_requests),
             seconds(receiver.fault_seconds),

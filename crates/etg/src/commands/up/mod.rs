@@ -1,11 +1,13 @@
 //! `etg up`: starts a cluster's nodes as processes on this machine, and keeps them running.
 //!
-//! It takes no part in the work. On many machines, Kubernetes or systemd stands in its place.
+//! It takes no part in the work. With `--advertise` its nodes are one machine's share of a cluster, and find the others in the store.
 //!
 //! - `services` decides on the receivers, the page and the exporter, and says where to find them.
+//! - `budgets` divides the memory of such a machine.
 //! - `data_folder` has the defaults of a run without `--store`, as on a laptop.
 //! - `supervisor` starts and restarts each `process`, and `progress` draws a bar during a backlog.
 
+mod budgets;
 mod data_folder;
 mod private_flags;
 mod process;
@@ -13,6 +15,8 @@ mod progress;
 mod services;
 mod supervisor;
 
+use std::iter::repeat_n;
+use std::net::{IpAddr, Ipv4Addr};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -26,6 +30,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::timeout;
 use tracing::{error, info, warn};
 
+use self::budgets::Budgets;
 pub use self::data_folder::with_default as with_default_store;
 use self::process::{Port, Process, Role};
 use self::services::{Inherited, ServiceFlags, Services};
@@ -36,11 +41,13 @@ use crate::flags::{
 };
 use crate::log::{self, LogFlags};
 use crate::node::following::{OnUnresponsive, Run};
-use crate::node::topic;
+use crate::node::members::Board;
+use crate::node::{advertised_host, topic};
 use crate::terminal;
 
 /// How long a finished run waits for the check for lost plans.
 const PLAN_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
+const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(2);
 const COLLECTORS_DEFAULT_MAX: u16 = 64;
 
 #[derive(clap::Args)]
@@ -53,20 +60,24 @@ pub struct Args {
     services: ServiceFlags,
     #[command(flatten)]
     init: init::Args,
+    /// Run one machine's share of a cluster, whose nodes listen on this address. All that do so on one store form one cluster.
+    /// It takes --tls or --no-tls
+    #[arg(long, value_name = "HOST", value_parser = advertised_host)]
+    advertise: Option<IpAddr>,
     /// Where nodes.json and Prometheus's targets.json go, and the page's index. Nothing in it is
     /// needed by a later run
     #[arg(long, value_name = "DIR", default_value = data_folder::RUN_DIR)]
     run_dir: PathBuf,
     /// How many collectors share the reading [default: 4 for each file, partition or
-    /// receiver, up to 64; 1 without --store]
+    /// receiver, up to 64; 1 with --advertise or without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     collectors: Option<u16>,
-    /// The most memory that each collector and each receiver may use [default: 512MB; for a collector
-    /// without --store, 96MB]
+    /// The most memory that each collector and each receiver may use. With --advertise, it is that of all processes together
+    /// [default: 512MB each; for a collector without --store, 96MB]
     #[arg(long, value_name = "SIZE", value_parser = memory_bytes)]
     memory: Option<u64>,
     /// How many assemblers there are [default: from 2 to 16. One for 16 collectors, or with live OTLP up to 8:
-    /// one for each collector of a topic, or for two of receivers; 1 without --store]
+    /// one for each collector of a topic, or for two of receivers; 1 with --advertise or without --store]
     #[arg(long, value_name = "N", value_parser = node_count())]
     assemblers: Option<u16>,
     /// The most memory that each assembler may use [default: 512MB; 96MB without --store]
@@ -95,12 +106,22 @@ fn node_count() -> clap::builder::RangedI64ValueParser<u16> {
 
 pub async fn run(mut args: Args) -> Result<ExitCode> {
     let wants_receiver = args.apply_defaults()?;
-    let services = args.services.reserve(wants_receiver, args.in_data_folder.0)?;
+    Port::reserve(args.host())?;
+    let services = args.services.reserve(wants_receiver, args.in_data_folder.0, args.advertise)?;
     let collectors = args.collectors.unwrap_or(COLLECTORS_DEFAULT_MAX);
-    let assembler_memory = args.budget_bytes(args.assembler_memory);
+    let budgets = args.budgets(&services);
+    let assembler_memory = args.budget_bytes(Role::Assembler, budgets);
     spare_memory(assembler_memory, collectors.into(), 0, "--assembler-memory")?;
     let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
+    if let Some(Budgets { total_bytes, .. }) =
+        budgets.filter(|it| Some(it.total_bytes) > args.memory)
+    {
+        let least = total_bytes.div_ceil(1 << 20);
+        warn!(
+            "each process needs 64MiB, so together they may take {least}MiB, which is more than --memory"
+        );
+    }
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     std::fs::create_dir_all(&args.run_dir).with_context(|| {
@@ -132,7 +153,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         || Observer::new(store.clone(), manifest.clone(), tls.clone()).without_collectors();
 
     let directions = services.directions(location);
-    let processes = args.processes(&manifest, services)?;
+    let processes = args.processes(&manifest, services, budgets)?;
     let mut supervisor = Supervisor::new(processes, &args.run_dir, !args.no_restart);
     let outcome = tokio::select! {
         biased;
@@ -141,7 +162,21 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
         outcome = supervisor.run(&store, || _ = terminal::print(&directions)) => outcome,
         never = progress::show(log::is_interactive().then(observer)) => match never {},
     };
+    if args.advertise.is_some()
+        && matches!(outcome, Ok(Outcome::Signal(it)) if it == SignalKind::terminate())
+    {
+        info!("handing the work over to the other machines; a further signal stops at once");
+        tokio::select! {
+            () = supervisor.drain_all() => {}
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    }
     supervisor.stop_all().await;
+    if let Some(host) = args.advertise {
+        // If this fails, the announcements expire.
+        _ = timeout(WITHDRAWAL_TIMEOUT, Board::new(&store, location).withdraw_dead(host)).await;
+    }
     match outcome? {
         Outcome::Done => {
             // No node looks at the streams once all have ended, so check once more that none has grown since.
@@ -172,17 +207,57 @@ impl Args {
              the receivers, and run `etg up --request-log --stop-at-end` without --listen-otlp"
         );
         self.init.request_log |= receives;
-        if self.in_data_folder.0 {
+        if self.advertise.is_some() {
+            ensure!(
+                !self.in_data_folder.0,
+                "give --store, through which the machines find each other"
+            );
+            ensure!(
+                self.tls.is_some() || self.services.access.no_tls,
+                "--advertise needs --tls DIR; make one with `etg certs DIR` and copy it to each machine, or give --no-tls on \
+                 a network that you trust"
+            );
+        }
+        if self.in_data_folder.0 || self.advertise.is_some() {
             self.collectors.get_or_insert(1);
             self.assemblers.get_or_insert(1);
+        }
+        if self.in_data_folder.0 {
             self.retention.limit_size_by_default(data_folder::TRACES_BYTES);
         }
         Ok(receives)
     }
 
-    /// The budget of a collector or an assembler, if its flag has the value `given`.
-    fn budget_bytes(&self, given: Option<u64>) -> u64 {
-        given.unwrap_or(match self.in_data_folder.0 {
+    fn host(&self) -> IpAddr {
+        self.advertise.unwrap_or(Ipv4Addr::LOCALHOST.into())
+    }
+
+    /// How `--memory` is divided, if it is that of a whole machine.
+    fn budgets(&self, services: &Services) -> Option<Budgets> {
+        let memory_bytes = self.advertise.and(self.memory)?;
+        let (collectors, assemblers) = self.collectors.zip(self.assemblers)?;
+        let mut roles =
+            Vec::from_iter(services.roles().chain(repeat_n(Role::Collector, collectors.into())));
+        if self.assembler_memory.is_none() {
+            roles.extend(repeat_n(Role::Assembler, assemblers.into()));
+        }
+        let set_aside_bytes = self.assembler_memory.unwrap_or(0).saturating_mul(assemblers.into());
+        Some(Budgets::within(memory_bytes, set_aside_bytes, &roles))
+    }
+
+    /// The budget that the flags give a process of `role`, if any.
+    fn given_bytes(&self, role: Role, budgets: Option<Budgets>) -> Option<u64> {
+        let part = budgets.map(|it| it.of(role));
+        match role {
+            Role::Assembler => self.assembler_memory.or(part),
+            Role::Collector | Role::Receiver => part.or(self.memory),
+            Role::Query | Role::Export => part,
+        }
+    }
+
+    /// The budget of a collector or an assembler.
+    fn budget_bytes(&self, role: Role, budgets: Option<Budgets>) -> u64 {
+        self.given_bytes(role, budgets).unwrap_or(match self.in_data_folder.0 {
             true => data_folder::MEMORY_BYTES,
             false => memory_bytes(MEMORY_DEFAULT).expect("the default is valid"),
         })
@@ -208,13 +283,20 @@ impl Args {
 
     /// The nodes to start, collectors first. Each command line is complete but for secrets, so it can be run by
     /// hand.
-    fn processes(&self, manifest: &Manifest, services: Services) -> Result<Vec<Process>> {
-        let ports = |count| (0..count).map(|_| Port::reserve()).collect::<Result<Vec<_>>>();
+    fn processes(
+        &self,
+        manifest: &Manifest,
+        services: Services,
+        budgets: Option<Budgets>,
+    ) -> Result<Vec<Process>> {
+        let host = self.host();
+        let ports = |count| (0..count).map(|_| Port::reserve(host)).collect::<Result<Vec<_>>>();
         let collector_count = self.collector_count(manifest, &services);
         let collectors = ports(collector_count)?;
         let assemblers = ports(self.assembler_count(manifest, collector_count))?;
         let list = |ports: &[Port]| ports.iter().map(Port::to_string).collect::<Vec<_>>().join(",");
-        let peers = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
+        let lists = ["--collectors", &list(&collectors), "--assemblers", &list(&assemblers)];
+        let advertise = Vec::from_iter(self.advertise.map(|host| format!("--advertise={host}")));
         let store = match &self.init.store.location {
             Location::Folder(path) => process::path_text(path)?,
             bucket => bucket.to_string(),
@@ -226,33 +308,43 @@ impl Args {
             (None, true) => vec!["--no-tls".into()],
             (None, false) => vec!["--store-tls".into()],
         };
-        let [for_collectors, for_assemblers] = self
-            .streams_flags()?
-            .map(|flags| [flags, self.log.words(), between_nodes.clone()].concat());
+        let [for_collectors, for_assemblers] = self.streams_flags()?.map(|flags| {
+            [flags, self.log.words(), between_nodes.clone(), advertise.clone()].concat()
+        });
 
         let mut processes = Vec::new();
         for (id, port) in collectors.into_iter().enumerate() {
-            let memory = self.budget_bytes(self.memory).to_string();
+            let memory = self.budget_bytes(Role::Collector, budgets).to_string();
             let mut flags = vec!["--store", &store, "--memory", &memory];
             flags.extend(for_collectors.iter().map(String::as_str));
-            processes.push(Process::new(Role::Collector, id, vec![port], &flags)?);
+            processes.push(
+                Process::new(Role::Collector, id, vec![port], &flags)?
+                    .with_metrics(Port::reserve(host)?),
+            );
         }
         for (id, port) in assemblers.into_iter().enumerate() {
             let (place, memory) =
-                (id.to_string(), self.budget_bytes(self.assembler_memory).to_string());
-            let flags = [&["--store", &store, "--id", &place, "--memory", &memory][..], &peers];
-            let mut flags = flags.concat();
+                (id.to_string(), self.budget_bytes(Role::Assembler, budgets).to_string());
+            let mut flags = vec!["--store", &store, "--memory", &memory];
+            if self.advertise.is_none() {
+                flags.extend(["--id", &place].into_iter().chain(lists));
+            }
             flags.extend(for_assemblers.iter().chain(&retention).map(String::as_str));
-            processes.push(Process::new(Role::Assembler, id, vec![port], &flags)?);
+            processes.push(
+                Process::new(Role::Assembler, id, vec![port], &flags)?
+                    .with_metrics(Port::reserve(host)?),
+            );
         }
-        let memory = Vec::from_iter(self.memory.map(|bytes| format!("--memory={bytes}")));
         let index_size = self.retention.resolve().bytes.map(|bytes| {
             format!("--index-size={}", bytes.saturating_mul(2).max(super::query::INDEX_BYTES_MIN))
         });
         processes.extend(services.into_processes(&Inherited {
             store: &store,
             run_dir: &self.run_dir,
-            for_receivers: &[self.streams_flag()?, memory, self.log.words()].concat(),
+            host,
+            is_joined: self.advertise.is_some(),
+            memory: &|role| self.given_bytes(role, budgets),
+            for_receivers: &[self.streams_flag()?, self.log.words()].concat(),
             for_page: &[tls, Vec::from_iter(index_size), self.reading_flags()?].concat(),
         })?);
         Ok(processes)

@@ -1,7 +1,8 @@
 //! What `etg up` runs besides collectors and assemblers: OTLP receivers, the page, and exporters.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::iter::repeat_n;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -18,14 +19,19 @@ use crate::terminal::{BOLD, DIM};
 const OTLP_PORTS: [u16; 2] = [4317, 4318];
 /// Jaeger's port, which Grafana and others expect.
 const PAGE_PORT: u16 = 16686;
+/// Each heartbeat is a write to the bucket. With this many, the share of a lost machine is taken over within about 20 s.
+const EXPORTERS_HEARTBEAT: &str = "5s";
 
 #[derive(clap::Args)]
 pub struct ServiceFlags {
     /// Start a receiver that takes OTLP here, over both gRPC and HTTP. May be repeated. --streams then
     /// says where to keep the log of requests, if not with the store [default without --streams:
-    /// 127.0.0.1:4317 and 127.0.0.1:4318]
+    /// ports 4317 and 4318 of 127.0.0.1, or of --advertise with --otlp-cert or --no-tls]
     #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
     pub listen_otlp: Vec<SocketAddr>,
+    /// Where the receiver serves /readyz and /metrics, for a load balancer that checks a fixed port [default: a free port]
+    #[arg(long, value_name = "HOST:PORT", value_parser = listen_address)]
+    receiver_metrics: Option<SocketAddr>,
     /// Tell senders to retry while the log of requests is this large [default: what its disk allows,
     /// and no limit in a bucket]
     #[arg(long, value_name = "SIZE", value_parser = log_bytes)]
@@ -37,6 +43,10 @@ pub struct ServiceFlags {
     /// OTEL_EXPORTER_OTLP_* variables of `etg export otlp`, and uses gRPC unless those say otherwise
     #[arg(long, value_name = "URL", value_parser = export::url)]
     forward_to: Vec<String>,
+    /// With --advertise, divide each export among up to so many machines. It is a power of two, and each share costs requests to
+    /// the bucket for good
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = export::share_count)]
+    forward_shares: u32,
     #[command(flatten)]
     pub requests: RequestFlags,
     #[command(flatten)]
@@ -52,6 +62,7 @@ pub struct Services<'a> {
     flags: &'a ServiceFlags,
     /// The ports of each receiver.
     receivers: Vec<Vec<Port>>,
+    receiver_metrics: Option<Port>,
     page: Option<Port>,
 }
 
@@ -61,15 +72,27 @@ pub struct Inherited<'a> {
     pub run_dir: &'a Path,
     pub for_receivers: &'a [String],
     pub for_page: &'a [String],
+    /// The address on which nodes listen, and whether it is advertised to other machines.
+    pub host: IpAddr,
+    pub is_joined: bool,
+    /// The `--memory` of a process of each role, unless it has the default.
+    pub memory: &'a dyn Fn(Role) -> Option<u64>,
 }
 
 impl ServiceFlags {
     /// Reserves the ports, so that a taken one is reported before anything is created or started.
     /// The arguments say whether a receiver and a page are wanted even if no flag asks for them.
-    pub fn reserve(&self, wants_receiver: bool, wants_page: bool) -> Result<Services<'_>> {
+    pub fn reserve(
+        &self,
+        wants_receiver: bool,
+        wants_page: bool,
+        advertised: Option<IpAddr>,
+    ) -> Result<Services<'_>> {
         let on_loopback = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
+        let open = advertised.filter(|_| self.access.no_tls || self.access.uses_tls());
+        let otlp_host = open.unwrap_or(Ipv4Addr::LOCALHOST.into());
         let receivers = match &self.listen_otlp[..] {
-            [] if wants_receiver => vec![OTLP_PORTS.map(on_loopback).to_vec()],
+            [] if wants_receiver => vec![OTLP_PORTS.map(|port| (otlp_host, port).into()).to_vec()],
             addresses => addresses.iter().map(|&address| vec![address]).collect(),
         };
         let page =
@@ -86,8 +109,13 @@ impl ServiceFlags {
             page.is_none_or(|address| address.ip().is_loopback()),
             "--page must be on loopback; to share the page, run `etg query` with TLS and a token"
         );
+        ensure!(
+            self.receiver_metrics.is_none() || receivers.len() == 1,
+            "--receiver-metrics is for a run with one receiver"
+        );
         // Reservations do not exclude each other, so this would otherwise show only as a dying node.
-        let all: Vec<_> = receivers.iter().flatten().chain(&page).collect();
+        let all: Vec<_> =
+            receivers.iter().flatten().chain(&page).chain(&self.receiver_metrics).collect();
         for (index, address) in all.iter().enumerate().filter(|(_, it)| it.port() != 0) {
             ensure!(!all[..index].contains(address), "{address} is given twice");
         }
@@ -97,6 +125,10 @@ impl ServiceFlags {
         let services = Services {
             flags: self,
             receivers: receivers.into_iter().map(reserve_all).collect::<Result<_>>()?,
+            receiver_metrics: self
+                .receiver_metrics
+                .map(|it| reserve(it, "--receiver-metrics"))
+                .transpose()?,
             page: page.map(|address| reserve(address, "--page")).transpose()?,
         };
         ensure!(
@@ -120,6 +152,13 @@ fn reserve(address: SocketAddr, flag: &str) -> Result<Port> {
 impl Services<'_> {
     pub fn receiver_count(&self) -> usize {
         self.receivers.len()
+    }
+
+    /// The role of each process.
+    pub fn roles(&self) -> impl Iterator<Item = Role> {
+        repeat_n(Role::Receiver, self.receivers.len())
+            .chain(self.page.as_ref().map(|_| Role::Query))
+            .chain(repeat_n(Role::Export, Forwarder::all(&self.flags.forward_to).len()))
     }
 
     /// Registers the exporters. That must precede the start of the assemblers, which run retention.
@@ -174,9 +213,11 @@ impl Services<'_> {
         format!("\n{text}\n")
     }
 
-    pub fn into_processes(self, inherited: &Inherited) -> Result<Vec<Process>> {
+    pub fn into_processes(mut self, inherited: &Inherited) -> Result<Vec<Process>> {
         let (mut processes, endpoint) = (Vec::new(), self.endpoint());
+        let memory = |role| (inherited.memory)(role).map(|bytes| format!("--memory={bytes}"));
         let mut own = self.flags.access.words()?;
+        own.extend(memory(Role::Receiver));
         own.extend(self.flags.requests.words());
         own.extend(self.flags.redaction.words()?);
         own.extend(self.flags.log_size.map(|bytes| format!("--log-size={bytes}")));
@@ -187,23 +228,33 @@ impl Services<'_> {
             let patterns = Some(self.flags.redaction.patterns()).filter(|it| !it.is_empty());
             let patterns = patterns
                 .map(|it| PrivateFlags::new(inherited.run_dir, "redact-matches", it.to_vec()));
-            processes
-                .push(Process::new(Role::Receiver, id, ports, &words)?.with_private(patterns)?);
+            let metrics =
+                self.receiver_metrics.take().map_or_else(|| Port::reserve(inherited.host), Ok)?;
+            let receiver = Process::new(Role::Receiver, id, ports, &words)?;
+            processes.push(receiver.with_metrics(metrics).with_private(patterns)?);
         }
         if let Some(port) = self.page {
             let index = path_text(&inherited.run_dir.join("index"))?;
             let mut words = vec!["--store", inherited.store, "--index", &index];
             words.extend(endpoint.iter().flat_map(|url| ["--otlp-endpoint", url]));
-            let alerts = self.flags.alerts.words();
+            let mut alerts = self.flags.alerts.words();
+            alerts.extend(memory(Role::Query));
             words.extend(inherited.for_page.iter().chain(&alerts).map(String::as_str));
             let mut page = Process::new(Role::Query, 0, vec![port], &words)?;
             page.variables = self.flags.alerts.variables();
             processes.push(page);
         }
+        let mut sharing = Vec::from_iter(memory(Role::Export));
+        if inherited.is_joined {
+            sharing.push(format!("--shares-max={}", self.flags.forward_shares));
+            sharing.push(format!("--heartbeat={EXPORTERS_HEARTBEAT}"));
+        }
         for (id, Forwarder { url, name }) in
             Forwarder::all(&self.flags.forward_to).into_iter().enumerate()
         {
-            let words = ["otlp", "--store", inherited.store, "--name", &name, "--same-backend"];
+            let mut words =
+                vec!["otlp", "--store", inherited.store, "--name", &name, "--same-backend"];
+            words.extend(sharing.iter().map(String::as_str));
             let to = PrivateFlags::new(inherited.run_dir, "to", url).numbered(id);
             processes
                 .push(Process::new(Role::Export, id, Vec::new(), &words)?.with_private(Some(to))?);

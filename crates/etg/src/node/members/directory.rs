@@ -22,11 +22,11 @@ const EXPANSION_MAX: usize = 100_000;
 pub struct MemberFlags {
     /// All collectors, in the same order everywhere. Each is HOST:PORT, with ranges as in
     /// c-{0..63}.etg:7400, or dns:NAME:PORT for all addresses of a name. Add =a.log+b.log for
-    /// collectors that can reach only those streams
-    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
+    /// collectors that can reach only those streams [default: those that --advertise themselves]
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',')]
     pub collectors: Vec<Entry>,
     /// All assemblers, in the same form. The first healthy one is the leader, and plans
-    #[arg(long, value_name = "ADDR,..", value_delimiter = ',', required = true)]
+    #[arg(long, value_name = "ADDR,..", value_delimiter = ',')]
     pub assemblers: Vec<Entry>,
 }
 
@@ -88,6 +88,11 @@ pub struct Member {
 }
 
 impl Member {
+    /// The node that has announced this `address`.
+    pub fn announced(address: SocketAddr) -> Self {
+        Self { address: address.to_string(), streams: None }
+    }
+
     pub fn readable(&self, manifest: &Manifest) -> Result<Readable> {
         let id = |name: &String| {
             let place = manifest.streams.iter().position(|known| known == name);
@@ -154,7 +159,7 @@ impl Directory {
     pub fn connect(&mut self, members: &[Member]) -> Result<Vec<Arc<dyn Node>>> {
         let former = std::mem::take(&mut self.remotes);
         let remote = |Member { address, .. }: &Member| {
-            let remote = match former.get(address) {
+            let remote = match former.get(address).or(self.remotes.get(address)) {
                 Some(remote) => remote.clone(),
                 None => {
                     let remote = Remote::new(address, &self.credentials, self.call_limits);

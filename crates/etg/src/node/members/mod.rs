@@ -1,7 +1,9 @@
-//! Finds the other nodes, from lists of addresses and DNS names that may change over time.
+//! Finds the other nodes, from their announcements in the store, or from lists of addresses and DNS names.
 
+mod announced;
 mod directory;
 mod membership;
 
+pub use self::announced::{Board, Presence};
 pub use self::directory::{Directory, Member, MemberFlags, expand};
-pub use self::membership::Membership;
+pub use self::membership::{Membership, Own, REFRESH_INTERVAL};

@@ -1,0 +1,41 @@
+//! Divides the `--memory` of one machine of a cluster among its processes.
+
+use etg_core::MEMORY_BYTES_MIN;
+
+use super::process::Role;
+
+/// What `etg up` itself takes at most.
+const SUPERVISOR_BYTES: u64 = 32 << 20;
+
+/// The budget of each process.
+#[derive(Clone, Copy)]
+pub struct Budgets {
+    /// What one unit of [`weight`] gets beyond the least budget.
+    unit_bytes: u64,
+    /// What all processes may take together. It is more than was given if that has no room for their least budgets.
+    pub total_bytes: u64,
+}
+
+/// An assembler gains most from more memory, as it keeps the traces that wait.
+fn weight(role: Role) -> u64 {
+    match role {
+        Role::Assembler => 4,
+        Role::Collector | Role::Receiver => 3,
+        Role::Query | Role::Export => 2,
+    }
+}
+
+impl Budgets {
+    /// For processes of these `roles` on a machine with `memory_bytes`, of which `set_aside_bytes` are for further ones.
+    pub fn within(memory_bytes: u64, set_aside_bytes: u64, roles: &[Role]) -> Self {
+        let least_bytes =
+            SUPERVISOR_BYTES + set_aside_bytes + MEMORY_BYTES_MIN * roles.len() as u64;
+        let weights: u64 = roles.iter().copied().map(weight).sum();
+        let unit_bytes = memory_bytes.saturating_sub(least_bytes) / weights;
+        Self { unit_bytes, total_bytes: memory_bytes.max(least_bytes) }
+    }
+
+    pub fn of(self, role: Role) -> u64 {
+        MEMORY_BYTES_MIN + self.unit_bytes * weight(role)
+    }
+}
