@@ -7,10 +7,9 @@ use anstyle::AnsiColor;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use etg_collector::CollectorLimits;
 use etg_rpc::Placement;
-use etg_rpc::grpc::{CallLimits, Credentials};
+use etg_rpc::grpc::{CallLimits, Credentials, Tls};
 use etg_rpc::protocol::Call;
 use etg_span::Format;
-use etg_status::ClusterInfo;
 use etg_store::{Announcement, Manifest, NodeRole};
 use etg_stream::StreamId;
 use futures::future::join_all;
@@ -198,16 +197,22 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 /// A node that is not running is no fault of the file. One that refuses us is.
 async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
     let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
-    let credentials = match stored {
-        Some((store, manifest)) => {
-            let (own, info) =
-                (roles.assembler.node.credentials(&manifest)?, store.cluster_info().await?);
-            // `etg up` gives its nodes the store's certificate without a word in the file.
-            let ClusterInfo { addresses, .. } = info.unwrap_or_default();
-            if own.tls.is_some() { own } else { addresses.credentials(&manifest, None) }
-        }
-        None => Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None },
+    let Some((_, manifest)) = stored else {
+        let credentials = Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None };
+        return probe_all(credentials, nodes).await;
     };
+    let credentials = roles.assembler.node.credentials(&manifest)?;
+    match probe_all(credentials.clone(), nodes).await {
+        // `etg up` gives its nodes the store's certificate without a word in the file.
+        Err(refusal) if credentials.tls.is_none() => {
+            let tls = Some(Tls::of_store(&manifest));
+            probe_all(Credentials { tls, ..credentials }, nodes).await.or(Err(refusal))
+        }
+        probed => probed,
+    }
+}
+
+async fn probe_all(credentials: Credentials, nodes: &[Member]) -> Result<String> {
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
     let probe = Call::Probe { is_leaving: false };
