@@ -77,14 +77,13 @@ impl ReceiverStatus {
     }
 }
 
-/// Has the receivers go by their slots if their IDs do not tell them apart.
+/// Numbers the receivers in the order of their starts, if their IDs do not tell them apart.
 pub fn with_distinct_ids(mut progress: Progress) -> Progress {
     let mut ids = BTreeSet::new();
     let mut running = progress.receivers.iter().filter(|it| !it.is_replaced);
     if !running.all(|it| ids.insert(it.report.id)) {
-        for report in progress.receivers.iter_mut().map(|it| &mut it.report) {
-            report.id = report.claim.map_or(report.id, |claim| claim.slot);
-        }
+        progress.receivers.sort_by_key(|it| (it.is_replaced, it.report.started_at, it.report.process));
+        progress.receivers.iter_mut().zip(0..).for_each(|(it, number)| it.report.id = number);
     }
     progress
 }

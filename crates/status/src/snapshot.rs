@@ -441,7 +441,7 @@ impl Sample {
 /// One receiver, as its reports in the log of requests show it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReceiverStatus {
-    /// Its `--id`, or its slot of the log if several receivers have one ID, as under `etg up --advertise`.
+    /// Its `--id`, or its place in the order of their starts if several receivers have one ID, as under `etg up --advertise`.
     pub id: u32,
     /// Where it serves its metrics. It is known only with a log in a bucket.
     #[serde(default)]
