@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use etg_store::{Manifest, Share, Store};
 use futures::future::OptionFuture;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::info;
@@ -134,11 +135,8 @@ pub async fn run(
             }
             // While the store is unavailable, the process keeps the shares that it has.
             () = sleep(team.pause()) => {
-                // A job that is blocked in a call to Kafka cannot stop in time. Its successor need not wait, as that fences it.
-                let is_overdue = |at: &Instant| at.elapsed() > LOOK_INTERVAL + GRACE;
-                let active = running.iter().filter(|(_, at)| !at.get().is_some_and(is_overdue));
                 let refresh = OptionFuture::from(team.is_beat_due().then(|| claim.refresh()));
-                let (own, _) = tokio::join!(team.look(active.map(|it| *it.0).collect(), health), refresh);
+                let (own, _) = tokio::join!(team.look(active(&running), health), refresh);
                 wanted = own.unwrap_or(wanted);
             }
         }
@@ -147,6 +145,16 @@ pub async fn run(
     // A thread that is still at work would panic when the runtime shuts down, unless it is blocked in a call to Kafka.
     running.values().for_each(|given_up_at| _ = given_up_at.set(Instant::now()));
     _ = timeout(2 * (LOOK_INTERVAL + GRACE), jobs.join_all()).await;
+    conclude(&team, &claim, result, departed).await
+}
+
+/// Leaves the `team` once all jobs have ended with this `result`, or because the process has `departed`.
+async fn conclude(
+    team: &Team<'_>,
+    claim: &Claim,
+    result: Result<(), ExportError>,
+    departed: Option<oneshot::Sender<()>>,
+) -> Result<(), ExportError> {
     if let Some(done) = departed {
         _ = timeout(GRACE, team.leave()).await;
         drop(done);
@@ -161,6 +169,13 @@ pub async fn run(
         _ = timeout(GRACE, team.leave()).await;
     }
     Ok(())
+}
+
+/// The shares that are still being exported. A job that is blocked in a call to Kafka cannot stop in time. Its successor need not
+/// wait, as that fences it.
+fn active(running: &BTreeMap<Share, GivenUpAt>) -> Vec<Share> {
+    let is_overdue = |at: &Instant| at.elapsed() > LOOK_INTERVAL + GRACE;
+    running.iter().filter(|(_, at)| !at.get().is_some_and(is_overdue)).map(|it| *it.0).collect()
 }
 
 async fn run_job(

@@ -82,7 +82,9 @@ pub fn with_distinct_ids(mut progress: Progress) -> Progress {
     let mut ids = BTreeSet::new();
     let mut running = progress.receivers.iter().filter(|it| !it.is_replaced);
     if !running.all(|it| ids.insert(it.report.id)) {
-        progress.receivers.sort_by_key(|it| (it.is_replaced, it.report.started_at, it.report.process));
+        progress
+            .receivers
+            .sort_by_key(|it| (it.is_replaced, it.report.started_at, it.report.process));
         progress.receivers.iter_mut().zip(0..).for_each(|(it, number)| it.report.id = number);
     }
     progress

@@ -107,13 +107,18 @@ impl Store {
 mod tests {
     use std::time::SystemTime;
 
+    use etg_core::{Bounds, Distance, Settings};
+
     use super::*;
-    use crate::Location;
+    use crate::{Location, Manifest};
 
     #[tokio::test]
     async fn an_announcement_expires_beside_a_much_newer_one_and_is_back_once_it_is_renewed() {
         let folder = tempfile::tempdir().unwrap();
         let store = Location::Folder(folder.path().into()).create().unwrap();
+        let settings =
+            Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
+        store.initialise(&Manifest::new(1, Vec::new(), settings)).await.unwrap();
         let [first, second] =
             [(1, "[fd00::1]:7400"), (2, "10.0.0.2:7400")].map(|(joined_millis, address)| {
                 Announcement {

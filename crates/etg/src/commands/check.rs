@@ -198,7 +198,8 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
     let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
     let Some((_, manifest)) = stored else {
-        let credentials = Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None };
+        let credentials =
+            Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None };
         return probe_all(credentials, nodes).await;
     };
     let credentials = roles.assembler.node.credentials(&manifest)?;

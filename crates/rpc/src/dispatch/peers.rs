@@ -537,12 +537,18 @@ impl Peers {
         Some(health)
     }
 
+    /// Ends a line of the log about `node`. Where nodes come and go, no other process knows it by that number.
+    fn place_of(&self, node: usize) -> String {
+        self.nodes.lock().unwrap()[node].address().map_or_else(String::new, |it| format!(" ({it})"))
+    }
+
     /// Logs why the suspect `node` cannot be reached, unless that is what was last said of it.
     fn log_if_new(&self, node: usize, reason: &str) {
+        let place = self.place_of(node);
         let (role, state) = (self.role, &mut self.states.lock().unwrap()[node]);
         if state.is_suspect && state.logged_reason != hash(reason) && self.new_reasons.allows() {
             state.logged_reason = hash(reason);
-            warn!(role, peer = node, reason, "{role} {node} cannot be reached: {reason}");
+            warn!(role, peer = node, reason, "{role} {node} cannot be reached: {reason}{place}");
         }
     }
 
@@ -583,13 +589,14 @@ impl Peers {
 
     /// Has `node` asked last, until its backoff is over and it answers a probe.
     pub fn suspect(&self, node: usize, reason: &str) {
+        let place = self.place_of(node);
         let state = &mut self.states.lock().unwrap()[node];
         if !state.is_suspect {
             warn!(
                 role = self.role,
                 peer = node,
                 reason,
-                "others take over from {} {node}: {reason}",
+                "others take over from {} {node}: {reason}{place}",
                 self.role
             );
             let is_repeated = state.since.elapsed() < BACKOFF_RESET_AFTER;

@@ -30,6 +30,7 @@ const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A node at an address. It is connected on first use, and again whenever that is needed.
 pub struct Remote {
+    address: String,
     link: Mutex<Link>,
     store_id: u64,
     zone: Option<u64>,
@@ -86,6 +87,7 @@ impl Remote {
         let dialer = Dialer::new(address);
         let channel = open_channel(&endpoint, &dialer, certificates.as_mut())?;
         Ok(Self {
+            address: address.into(),
             link: Mutex::new(Link { endpoint, dialer, certificates, channel }),
             store_id: credentials.store_id,
             zone: credentials.zone_hash(),
@@ -105,6 +107,10 @@ impl Remote {
 
 #[async_trait]
 impl Node for Remote {
+    fn address(&self) -> Option<&str> {
+        Some(&self.address)
+    }
+
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let priority = call.priority();
         let _place = self.places.take(priority).await;
