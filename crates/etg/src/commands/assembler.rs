@@ -6,23 +6,20 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use etg_assembler::{Assembler, AssemblerLimits, leave_room_for_partitions};
-use etg_leader::Coordinator;
 use etg_log::Log;
 use etg_planner::Pace;
 use etg_status::{Monitor, Role, Watch};
 use etg_store::{Manifest, NodeRole, Store, StoreError};
 use futures::future::OptionFuture;
-use tokio::time::timeout;
 use tracing::warn;
 
 use super::init;
 use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memory};
-use crate::node::members::{Board, MemberFlags, Membership, Own, Presence};
+use crate::node::coordination::Coordination;
+use crate::node::members::{Board, MemberFlags, Membership, Own};
 use crate::node::shard_threads::ShardThreads;
-use crate::node::{NodeFlags, boot_time, following, identity, terminated, topic, upgrading};
+use crate::node::{NodeFlags, following, identity, terminated, topic, upgrading};
 
-/// Assemblers that start together have all announced themselves after this time, and so agree on which of them leads.
-const JOINING_TIME: Duration = Duration::from_millis(300);
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
@@ -84,8 +81,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let presence = args.node.presence(&store, NodeRole::Assembler);
     let advertised = presence.as_ref().map(|it| it.own.address);
     let own = Own { id: args.id, listen: args.node.listen, advertised };
-    let mut membership =
-        Membership::discover(args.members, cli, &credentials, board.clone(), own).await?;
+    let mut membership = Membership::discover(args.members, cli, &credentials, board, own).await?;
     let (collectors, streams) = (membership.collector_count(), manifest.streams.len());
     let memory = spare_memory(args.node.memory, collectors, streams, "--memory")?;
     let (memory, streams_max) = leave_room_for_partitions(memory, &manifest);
@@ -105,39 +101,10 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     monitor.set_watch(watch.clone());
     let timed = assembler.clone();
     monitor.set_more_metrics(move |registry| timed.stages.register(registry));
-    let mut terminated = std::pin::pin!(terminated(&monitor)?);
-    let plan = async {
-        if let Some(presence) = &presence {
-            tokio::select! {
-                biased;
-                () = &mut terminated => return Ok(presence.withdraw().await),
-                () = join(presence, &board, &mut membership, &manifest, args.node.memory) => {}
-            }
-        }
-        let first = membership.connect(&manifest, &args.node.tls)?;
-        let (retention, now) = (args.retention.resolve(), boot_time::now());
-        let coordinator =
-            Coordinator::new(assembler.clone(), first.assemblers, pace, retention, now);
-        let members =
-            follow_members(&mut membership, &args.node, (&assembler, &coordinator, &watch));
-        let is_relieved = async {
-            let Some(presence) = &presence else { return terminated.await };
-            tokio::select! {
-                () = terminated => presence.withdraw().await,
-                never = presence.stay() => match never {},
-            }
-            _ = timeout(args.node.drain * 3 / 5, coordinator.await_relief()).await;
-        };
-        tokio::select! {
-            biased;
-            () = is_relieved => {}
-            Err(error) = members => return Err(error),
-            planned = watch.over(&coordinator) => return Ok(planned?),
-        }
-        let time_left = if presence.is_some() { args.node.drain * 2 / 5 } else { args.node.drain };
-        _ = timeout(time_left, coordinator.leave()).await;
-        Ok(())
-    };
+    let coordination =
+        Coordination { node: &args.node, assembler: &assembler, watch: &watch, presence };
+    let plan =
+        coordination.run(membership, (pace, args.retention.resolve()), terminated(&monitor)?);
     let tending = log.as_ref().map(|log| tend_log(log, &assembler, &manifest));
     tokio::select! {
         biased;
@@ -148,42 +115,6 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         Some(never) = OptionFuture::from(tending) => match never {},
         Some(error) = OptionFuture::from(log.as_ref().map(identity::log_is_replaced)) => Err(error),
         never = topic::watch_compaction(&assembler, client.as_ref(), &monitor) => match never {},
-    }
-}
-
-/// Announces this assembler, and finds the others.
-async fn join(
-    presence: &Presence,
-    board: &Board,
-    membership: &mut Membership,
-    manifest: &Manifest,
-    memory_bytes: u64,
-) {
-    presence.join().await;
-    // If either fails, some dead nodes are asked in vain for a while, or the others are found a little later.
-    _ = tokio::join!(
-        board.withdraw_dead(presence.own.address.ip()),
-        tokio::time::sleep(JOINING_TIME)
-    );
-    _ = membership.refresh(manifest, memory_bytes).await;
-}
-
-/// Tells the assembler, its coordinator and its watch of the members, at once and after each change.
-async fn follow_members(
-    membership: &mut Membership,
-    node: &NodeFlags,
-    (assembler, coordinator, watch): (&Assembler, &Coordinator, &Watch),
-) -> Result<Infallible> {
-    loop {
-        let connections = membership.connect(&assembler.manifest, &node.tls)?;
-        let own_key = connections.assemblers.own.0;
-        coordinator.set_members(connections.collectors, connections.assemblers);
-        watch.set_members(connections.members);
-        tokio::select! {
-            biased;
-            () = membership.changed(&assembler.manifest, node.memory) => {}
-            never = assembler.connect_to_collectors(own_key as usize) => match never {},
-        }
     }
 }
 

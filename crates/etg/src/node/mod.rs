@@ -3,6 +3,7 @@
 
 pub mod boot_time;
 pub mod certificates;
+pub mod coordination;
 pub mod ending;
 pub mod following;
 pub mod identity;

@@ -1,6 +1,7 @@
 //! Divides the `--memory` of one machine of a cluster among its processes.
 
 use etg_core::MEMORY_BYTES_MIN;
+use tracing::warn;
 
 use super::process::Role;
 
@@ -12,8 +13,8 @@ const SUPERVISOR_BYTES: u64 = 32 << 20;
 pub struct Budgets {
     /// What one unit of [`weight`] gets beyond the least budget.
     unit_bytes: u64,
-    /// What all processes may take together. It is more than was given if that has no room for their least budgets.
-    pub total_bytes: u64,
+    /// What all processes take together with their least budgets, if that is more than the machine was given.
+    excessive_bytes: Option<u64>,
 }
 
 /// An assembler gains most from more memory, as it keeps the traces that wait.
@@ -32,7 +33,15 @@ impl Budgets {
             SUPERVISOR_BYTES + set_aside_bytes + MEMORY_BYTES_MIN * roles.len() as u64;
         let weights: u64 = roles.iter().copied().map(weight).sum();
         let unit_bytes = memory_bytes.saturating_sub(least_bytes) / weights;
-        Self { unit_bytes, total_bytes: memory_bytes.max(least_bytes) }
+        Self { unit_bytes, excessive_bytes: Some(least_bytes).filter(|&it| it > memory_bytes) }
+    }
+
+    pub fn warn_if_exceeded(&self) {
+        if let Some(least) = self.excessive_bytes.map(|it| it.div_ceil(1 << 20)) {
+            warn!(
+                "each process needs 64MiB, so together they may take {least}MiB, which is more than --memory"
+            );
+        }
     }
 
     pub fn of(self, role: Role) -> u64 {

@@ -114,36 +114,10 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     spare_memory(assembler_memory, collectors.into(), 0, "--assembler-memory")?;
     let tls = args.tls.as_deref().map(TlsFlags::read).transpose()?;
     args.log.start("up".into());
-    if let Some(Budgets { total_bytes, .. }) =
-        budgets.filter(|it| Some(it.total_bytes) > args.memory)
-    {
-        let least = total_bytes.div_ceil(1 << 20);
-        warn!(
-            "each process needs 64MiB, so together they may take {least}MiB, which is more than --memory"
-        );
-    }
+    budgets.inspect(Budgets::warn_if_exceeded);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    std::fs::create_dir_all(&args.run_dir).with_context(|| {
-        format!(
-            "cannot use {}; give --run-dir a folder that can be written",
-            args.run_dir.display()
-        )
-    })?;
-    let (store, manifest) = init::run(&args.init).await?;
-    spare_memory(
-        assembler_memory,
-        collectors.into(),
-        manifest.streams.len(),
-        "--assembler-memory",
-    )?;
-    if args.in_data_folder.0 {
-        data_folder::hide_from_git();
-    }
-    ensure!(
-        !wants_receiver || !store.has_ended().await?,
-        "this store was finished, so no further span could be output; start a new store"
-    );
+    let (store, manifest) = open_store(&args, wants_receiver, assembler_memory).await?;
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
     let _following = run.guard(tls.clone(), OnUnresponsive::Refuse).await?;
@@ -192,6 +166,36 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
         }
     }
+}
+
+/// Makes the run folder, and makes or opens a store that fits this run.
+async fn open_store(
+    args: &Args,
+    wants_receiver: bool,
+    assembler_memory: u64,
+) -> Result<(Store, Manifest)> {
+    let collectors = args.collectors.unwrap_or(COLLECTORS_DEFAULT_MAX);
+    std::fs::create_dir_all(&args.run_dir).with_context(|| {
+        format!(
+            "cannot use {}; give --run-dir a folder that can be written",
+            args.run_dir.display()
+        )
+    })?;
+    let (store, manifest) = init::run(&args.init).await?;
+    spare_memory(
+        assembler_memory,
+        collectors.into(),
+        manifest.streams.len(),
+        "--assembler-memory",
+    )?;
+    if args.in_data_folder.0 {
+        data_folder::hide_from_git();
+    }
+    ensure!(
+        !wants_receiver || !store.has_ended().await?,
+        "this store was finished, so no further span could be output; start a new store"
+    );
+    Ok((store, manifest))
 }
 
 impl Args {

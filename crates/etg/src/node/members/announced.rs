@@ -71,7 +71,7 @@ impl Board {
 
 /// This node's own announcement.
 pub struct Presence {
-    board: Board,
+    pub board: Board,
     pub own: Announcement,
 }
 
