@@ -69,6 +69,7 @@ was doing other work too. Every answer was right.
 - [The status without its store](status-without-store.md): a verdict within 3 s, whatever the bucket does.
 - [Traces wait for their own senders](exposure.md): each record notes its connection, and the evidence goes through the log.
 - [Following the senders' progress](senders-progress.md): all traces wait for a steady sender that is late or silent, and no cause is diagnosed.
+- [The gate for waiting on senders](senders-gate.md): a silent SDK holds only its own traces, and a failover no longer lasts as long as its queue.
 - [A receiver's fault is an outage](receiver-outages.md): reports in the log, a clock that stands still, and when traces are marked.
 - [Giving something up](giving-up.md): one command for lost segments, parts and windows, and why a part records its gaps.
 - [A full disk](full-disk.md): a reserve, and the order in which writers give way.

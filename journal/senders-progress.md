@@ -87,7 +87,7 @@ All of these were new, and each showed on the real program. The waits are those 
 One steady SDK that vanishes without closing its connection costs what the design says. The other service's traces waited up to 125 s and 147 of 150 were marked, where 436a3c48 had 8 s and no mark.
 With 9,000 senders, plans and parts are 15% larger than there. 400 fresh seeds passed.
 
-One find stays open. A late sender holds traces for 3 s after each request, so one whose requests are further apart lets traces through. To wait for its usual gap would make the first minute of every slow clock cost its whole offset, and was not tried.
+One find stayed open until [later](senders-gate.md). A late sender held traces for 3 s after each request, so one whose requests are further apart lets traces through. To wait for its usual gap would make the first minute of every slow clock cost its whole offset, and was not tried.
 
 ## Wrong guesses
 

@@ -18,4 +18,4 @@ By then the second history's traces must have been out for 47 s. The receiver's 
 
 **Cost.** Whole traces are marked for up to a backoff after a stuck sender is back. A process that exits just before its receiver fails gets them marked too ([NR10](nr10-exited-job-marks-all-traces.md)). It needs version 14.
 
-**Tests.** `cargo test -p etg-planner stuck_sender`, and the case `twin_backs_off.py`. The case `how=beside` demands whole traces, and is an expected failure.
+**Tests.** `cargo test -p etg-planner stuck_sender`, and the case `twin_backs_off.py`. The case `how=beside` demands whole traces, and is an expected failure. With `or_marked=1` it demands the mark, and passes.

@@ -21,3 +21,5 @@ To count it as a time without any receiver would have been simpler. But a sole s
 
 **Later.** If steady senders were delivering until a failure and no receiver accepts a request afterwards, the log is kept whatever is declared. So no span is lost in that last form either. Its traces do not wait beyond a declared failover, or traffic that merely ends with a failure would stay in for the patience.
 The test is `progress::with_a_failover_the_log_is_kept_until_some_receiver_is_reached`.
+
+**Later still.** In that form, traces that entered after the first sender was back had no mark, although a second sender could rest for 45 s more. They now wait for that backoff and are marked ([the entry](../senders-gate.md)).

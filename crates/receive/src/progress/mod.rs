@@ -300,10 +300,11 @@ pub fn is_collector(agent: &str) -> bool {
 }
 
 /// Whether `agent` is the `User-Agent` of an SDK's exporter, as in `OTel-OTLP-Exporter-Python/1.38.0` or `OTel OTLP Exporter Go/1.38.0`.
-/// Some exporters leave the name to their gRPC library. No Collector is written in those languages.
+/// Distributions put their own name first. Some exporters leave it to their gRPC library or browser, in which no Collector runs.
 pub fn is_sdk(agent: &str) -> bool {
-    let prefixes = ["OTel-OTLP-Exporter-", "OTel OTLP Exporter ", "grpc-python", "grpc-node"];
-    prefixes.iter().any(|it| agent.starts_with(it))
+    let exporters = ["OTel-OTLP-Exporter-", "OTel OTLP Exporter ", "OTel Go OTLP "];
+    ["grpc-python", "grpc-node", "Mozilla/"].iter().any(|it| agent.starts_with(it))
+        || exporters.iter().any(|it| agent.contains(it))
 }
 
 fn millis(time: SystemTime) -> u64 {

@@ -152,8 +152,13 @@ fn a_collector_is_told_from_sdks_by_its_user_agent() {
 
 #[test]
 fn only_the_exporter_of_an_sdk_is_taken_for_one() {
-    let sdks = ["OTel-OTLP-Exporter-Java/1.55.0", "OTel OTLP Exporter Go/1.38.0 grpc-go/1.75.0"];
-    assert_eq!(sdks.map(is_sdk), [true; 2]);
+    let sdks = [
+        "OTel-OTLP-Exporter-Java/1.55.0",
+        "OTel OTLP Exporter Go/1.38.0 grpc-go/1.75.0",
+        "distribution/1.0 OTel-OTLP-Exporter-Dotnet/1.14.0",
+        "Mozilla/5.0 (X11; Linux x86_64)",
+    ];
+    assert_eq!(sdks.map(is_sdk), [true; 4]);
     let others = ["otelcol/0.165.0 (linux/amd64) grpc-go/1.75.0", "Go-http-client/1.1"];
     assert_eq!(others.map(is_sdk), [false; 2]);
 }
