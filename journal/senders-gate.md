@@ -1,0 +1,70 @@
+# The gate for waiting on senders
+
+[Following the senders' progress](senders-progress.md) made all traces wait for a steady sender that is late or silent. That was to stay only if no event of an ordinary week waits longer, and a lost zone costs 35 s.
+All figures are single runs on a machine with a load of 60 to 120 on 32 cores.
+
+## The problem
+
+- One run of a week's faults, packed into 42 minutes, had 9,669 of 87,448 traces marked (11.1%), against 8.2% on 436a3c48. The slow bucket took 162 s against 146 s. The lost machine took 98 s, with 3,600 marked against 859. Other events were within 4 s, and nothing was partial or unreleased.
+- One steady SDK that vanished made all traces wait 125 s, and marked them for ten minutes.
+- After the loss of a zone, the wait for senders lasted 91 s.
+
+## Wrong guesses
+
+**The new wait was not the cause of the week's figures.**
+
+- The run on 436a3c48 never output 2,854 traces, as a Collector stayed at the lost machine. Every trace that it did output in that event was marked. With those counted, it had 11.2%.
+- The slow bucket, run by itself, took 163 s on 436a3c48 and 161 s with the new wait, with 2,692 and 2,681 marked. In the plans, the senders' outages ended 77 s before the wait did. The rest is a Collector's backoff of 45 s, and that of a gRPC channel.
+
+A queue behind scattered clocks was expected to leave traces partial on the real program, at 8 to 20 requests a second. Five runs did not show that. It is shown only by a unit test.
+
+## What changed
+
+| Change | Why it is safe | Gain |
+|---|---|---|
+| A silent SDK holds only its own traces. It is known by its `User-Agent` and a single resource. On a connection that is under 30 s old, its resource is exposed at all receivers | A trace that lacks one process's spans has an open end, or another span of that process | With the Python SDK, 8 of 110 traces were marked and the median wait was 8 s. Before, it was 134 of 135, and 104 s |
+| A failover is no longer prolonged while a queue lasts. The queue's outage begins at its head, even if later times are confirmed already | A trace waits until the queue has passed its own time | In the planner's rig, a queue of 3 s after a failover costs 9 to 10 s |
+| Behind a balancer, a gRPC channel's backoff counts only from 10 s before no receiver accepted | Until then it could connect | 16 s after a slow bucket, calculated from one run's plans. The week did not show it: 161 s |
+| A late sender is awaited for 1.5 times the gap between its requests | A slow clock costs its offset for its first minute, as it does in a busy sender. Whole traces come first | No trace slips out between two requests |
+| If no steady sender reaches any receiver for 20 s after a failure, traces are marked. Once one is back they wait for a backoff | Traces from before do not wait, so traffic that merely ends is not held | The rest of [NC3](bugs/nc3-idle-receiver-hides-a-cut.md) |
+| The caps on resources and on unproven connections no longer fail open, and hanging up on an expired certificate marks traces | | |
+
+To tell an SDK by a single resource alone was rejected. A Collector with one application looks the same, and case 457 demands that its unannounced spans are awaited.
+
+## A lost zone
+
+These are the longest waits in `target-zone-lost`, in the minute after the loss and at other times.
+
+| Spans a second | Before | Now |
+|---|---|---|
+| 100,000 | Not run | 36.4 and 8.9 s. With threads starved for 93% of the time, 45.8 and 9.1 s |
+| 250,000, with threads starved for 70% of the time | 83 and 62 s. 69 and 49 s, with 19 traces that had late spans | 41 and 28 s. 108 and 78 s |
+
+In the first run, queues of up to 13 s were gone 26 s after the loss, and the wait for senders ended at 33 s. The runs at 250,000 were not traced, and prove no gain.
+**The 35 s are missed.** A failover of 10 s assumes 26.9 s of retries and a reach, and a trace takes 2 to 3 s beyond its reach on this machine without any fault.
+
+## A lost machine
+
+With `--failover 10s` and the shipped Collector configuration, a lost machine cost one wait of 35.4 s, and nothing was late or marked afterwards. Two Collectors used gRPC with a name that had all receivers' addresses.
+Four used HTTP through a Service that kept the lost receiver for 45 s. The chart still cannot declare that, as it does not know what its senders run.
+
+## The week again
+
+12,716 of 87,357 traces were marked (14.6%). None was partial, doubled or unreleased.
+All events up to the cut of a receiver were as fast as on 436a3c48 or faster, and so were the 503s (174 s against 211 s) and the lost machine (28 s against 97 s, as no Collector stayed there).
+
+**The cut of a receiver took 176 s against 28 s.** Its plans had no outage of a steady sender. All senders had moved away, so the receiver went on reporting lost replies after the cut ([SD5](bugs/sd5-unheard-receiver-pins-the-log.md)).
+Four resources, of pods that had probably exited, then counted as stuck there. The bucket's two faults prolonged that, so all traces were marked for over nine minutes.
+[A patch](senders-gate-machine-cut.patch) for the commit of this entry lets the log's return end a cut that began with the log's loss, behind a balancer. Its unit test passes. It is left out, as it shortens a wait, and nine short runs of that cut did not bring the state about again.
+
+So the gate has not passed as it is written, and no detector was deleted. To take the wait for steady senders out would mend none of these figures, and would make NQ3, NG9 and 457 partial again.
+
+## What is left
+
+- A steady Collector that vanishes still costs up to two minutes, and ten minutes of marks. It sends the same packets as one that is cut off for 100 s, whose traces must be whole.
+- To end the backoff after a time without receivers by evidence was not built. A request that could not connect leaves no trace, so nothing shows that it has been retried.
+- If the only sender of a receiver vanishes, that receiver counts as cut off. This is inferred from one run, in which all traces then waited 25 s. To ignore a lone SDK there was rejected: a balancer's one connection looks the same, and a real cut would then leave traces partial.
+- Seed 409770310135 is frozen as `drain_moves_a_sender_with_a_slow_clock`. Seed 1409091870136 waits 79 s for a queue after a pause of everything, and was not traced. Both failed before these changes.
+- IN5, 900, SD2 and the rest of NQ4 are partial and marked, and are now [limits](../docs/limits.md#what-no-design-can-fix). Each has a second case that demands the mark.
+
+400 fresh seeds passed, from 61770 of each kind.
