@@ -21,10 +21,10 @@ pub const STREAMS_INCLUDED: usize = 512;
 /// So much of what a budget has beyond the smallest pays for one partition that a topic may gain. An eighth of that is set aside.
 pub const BUDGET_BYTES_PER_GAINED_STREAM: u64 = 8 * STREAM_RESERVE_BYTES;
 
-/// Sets some of an assembler's `memory_bytes` aside for the partitions that a topic may gain, as a budget is divided only once.
+/// Sets some of an assembler's `memory_bytes` aside for the partitions that a topic may gain, or the files of a folder, as a budget is divided only once.
 /// Returns the rest, and how many streams there may be. A log of requests has too few slots to need that.
 pub fn leave_room_for_partitions(memory_bytes: u64, manifest: &Manifest) -> (u64, usize) {
-    if manifest.topic.is_none() {
+    if manifest.log.is_some() || !manifest.may_gain_streams() {
         return (memory_bytes, usize::MAX);
     }
     let gained = (memory_bytes - MEMORY_BYTES_MIN) / BUDGET_BYTES_PER_GAINED_STREAM;

@@ -39,6 +39,9 @@ pub struct Counts {
     /// Those of them that run into another line, which may be a span of any trace.
     #[serde(default)]
     pub glued_lines: u64,
+    /// The empty lines or records that stand for the truncation of a file, which may have lost lines.
+    #[serde(default)]
+    pub truncations: u64,
 }
 crate::growable!(Counts);
 
@@ -61,6 +64,7 @@ impl AddAssign for Counts {
         self.skipped_records = self.skipped_records.saturating_add(more.skipped_records);
         self.ambiguous_lines = self.ambiguous_lines.saturating_add(more.ambiguous_lines);
         self.glued_lines = self.glued_lines.saturating_add(more.glued_lines);
+        self.truncations = self.truncations.saturating_add(more.truncations);
     }
 }
 

@@ -42,8 +42,8 @@ impl Driver<'_> {
         for &(stream, end) in grown {
             let (name, change) = (manifest.stream_name(stream), Change::GrownAfterEnd);
             let problem = match end.is_final {
-                // A run that stops at the end of a topic is meant to leave out what comes later.
-                true if manifest.has_record_offsets() => continue,
+                // A run that stops at the end of a topic or a pattern is meant to leave out what comes later.
+                true if manifest.has_record_offsets() || manifest.pattern.is_some() => continue,
                 true => change.with_remedy(false),
                 false => {
                     warn!(

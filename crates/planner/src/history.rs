@@ -296,6 +296,7 @@ impl History {
             errors: after.errors.saturating_sub(before.errors),
             malformed: 0,
             ambiguous_lines: 0,
+            truncations: 0,
             glued_lines: between(|counts| counts.glued_lines),
             stored_bytes: between(|counts| counts.stored_bytes),
             skipped_records: between(|counts| counts.skipped_records),

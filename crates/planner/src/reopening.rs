@@ -9,7 +9,7 @@
 //! the reach is 10, and windows have owned the others up to 90. Its positions 20 to 100 are then
 //! [`reopened`](etg_core::StreamPlan::reopened): their errors are still output, but the other streams are not read so far back again.
 
-use etg_stream::{Framing, Position, StreamEnd, StreamId};
+use etg_stream::{Framing, Offset, Position, StreamEnd, StreamId};
 
 use super::state::Planner;
 
@@ -18,6 +18,11 @@ impl Planner {
     pub fn ended_streams(&self) -> Vec<StreamId> {
         let ended = (0..).map(StreamId).zip(&self.ends).filter(|(_, end)| end.furthest.is_final);
         ended.map(|(stream, _)| stream).collect()
+    }
+
+    /// The furthest that any cut has found `stream` to reach.
+    pub fn furthest_offset(&self, stream: StreamId) -> Offset {
+        self.ends.get(stream.index()).map_or(0, |it| it.furthest.offset)
     }
 
     /// Whether `stream` has ended before `end`.

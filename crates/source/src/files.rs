@@ -1,58 +1,86 @@
-//! Streams as the `*.log` files of a folder.
+//! Streams as the files of a folder, which may rotate.
+//!
+//! The [`FileMap`] in the store says which files make up each stream. A collector that is asked for the streams' ends looks at the
+//! folder (`listing`), finds the known files in it (`locating`), and revises the map if they have rotated (`revising`). Any other
+//! node fetches the map when a read fails (`tracking`). The planner knows only the streams' offsets, which jump between two files.
 
-use std::collections::{BTreeMap, HashSet};
-use std::ffi::{OsStr, OsString};
-use std::fs::{self, File};
-use std::io;
-use std::os::unix::fs::FileExt;
-use std::path::{Component, Path, PathBuf};
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+mod content;
+mod copies;
+mod inventory;
+mod listing;
+mod locating;
+mod naming;
+mod reader;
+mod revising;
+mod tracking;
+mod view;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use std::{fs, io};
 
 use async_trait::async_trait;
+use etg_core::{FileChain, FileMap};
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
-use crate::source::{Change, Ends, Filled, More, Reader, Readers, Source, SourceError};
+pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
+pub use self::inventory::{Holding, Inventory};
+use self::locating::Located;
+pub use self::naming::Naming;
+use self::reader::FileReader;
+pub use self::tracking::{Catalog, FileSet};
+use self::tracking::{Purpose, Tracker};
+use self::view::View;
+use crate::fixed_reader::FixedReader;
+use crate::source::{Change, Ending, Ends, FileEnd, Reader, Readers, Source, SourceError};
+use crate::stream_file::StreamFile;
 use crate::syncing::Synced;
 use crate::tears::RecordFile;
 
-/// A cursor holds a checksum of this many bytes before it, which shows whether a file was replaced.
-pub const TAIL_CHECKSUM_BYTES: usize = 512;
 /// An interval's end may come from another machine's copy of the file. While this copy is shorter
 /// but growing, it is looked at so many more times, so far apart.
 const CATCH_UP_LOOKS: u32 = 8;
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(25);
 /// An unfinished record with a valid one in it may just quote that. It counts as torn once it has stayed unfinished for this long.
 const UNFINISHED_FOR_MAX: Duration = Duration::from_secs(15);
+/// A folder that is changing is looked at so many times in a row.
+const LOOKS_MAX: u32 = 16;
+/// While a file is being copied, one query for the ends looks this often and for this long whether it has been truncated.
+const TRUNCATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
+const TRUNCATION_WAIT_MAX: Duration = Duration::from_millis(500);
 
-/// A folder with a file for each stream. Files are opened anew for each request, so that a
+/// A folder with the files of the streams. Files are opened anew for each request, so that a
 /// replacement is noticed. They are read on the caller's thread, as they are nearly always in the
 /// page cache.
-#[derive(Debug)]
 pub struct Files {
     folder: PathBuf,
-    names: HashSet<OsString>,
-    paths: Vec<Option<PathBuf>>,
-    /// The greatest length that each file was seen to have. Only that tells a truncated file from a copy that is behind.
-    longest: Vec<AtomicU64>,
-    synced: Vec<Synced>,
+    set: FileSet,
     follow: bool,
+    /// Set in a collector that follows the files, and so stores their rotations.
+    ending: Option<Ending>,
+    tracker: tokio::sync::Mutex<Tracker>,
+    /// What the last look has found.
+    view: Mutex<Option<Arc<View>>>,
+    /// The greatest end that each stream was seen to have, and how far it is synced. Only that end tells a truncated file from a
+    /// copy that is behind.
+    ends: Mutex<BTreeMap<StreamId, (Offset, Synced)>>,
     /// The start of each file's last unfinished record that has looked torn, and since when.
     suspects: Mutex<BTreeMap<StreamId, (Offset, Instant)>>,
 }
 
 impl Files {
-    /// The names of the streams in `folder`, in their order.
-    pub fn list(folder: &Path) -> io::Result<Vec<String>> {
+    /// The names of the files in `folder` that are read, in their order.
+    pub fn list(folder: &Path, naming: &Naming) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             let name = entry.file_name();
-            if is_of_stream(&name) && entry.path().is_file() {
+            if naming.matches(&name.to_string_lossy()) && entry.path().is_file() {
                 let not_text = |name| io::Error::other(format!("rename {name:?}: it is not UTF-8"));
                 names.push(name.into_string().map_err(not_text)?);
             }
@@ -61,113 +89,236 @@ impl Files {
         Ok(names)
     }
 
-    /// The streams `names` in `folder`. When followed, a stream ends once `NAME.done` exists.
-    /// Otherwise it ends where its file is first seen to end.
+    /// The streams `names` in `folder`, which do not rotate.
     pub fn new(folder: &Path, names: &[String], follow: bool) -> Self {
-        // The names come from the store, whose writers must not choose what else is read.
-        let is_within = |name: &&String| {
-            Path::new(name).components().all(|part| matches!(part, Component::Normal(_)))
-        };
-        let path = |name| Some(name).filter(is_within).map(|name| folder.join(name));
-        let paths = names.iter().map(path).collect();
-        let longest = names.iter().map(|_| AtomicU64::new(0)).collect();
-        let synced = names.iter().map(|_| Synced::default()).collect();
-        let names = names.iter().map(Into::into).collect();
-        Self {
-            folder: folder.into(),
-            names,
-            paths,
-            longest,
-            synced,
-            follow,
-            suspects: Mutex::default(),
-        }
+        Self::of(folder, FileSet { names: names.into(), ..FileSet::default() }, follow)
+    }
+
+    /// The `set` of files in `folder`. When followed, a stream ends once `NAME.done` exists, unless the set has a pattern.
+    /// Otherwise it ends where its file is first seen to end.
+    pub fn of(folder: &Path, set: FileSet, follow: bool) -> Self {
+        let (view, ends, suspects) = Default::default();
+        let tracker = Tracker::new(folder, set.clone(), follow).into();
+        Self { folder: folder.into(), set, follow, ending: None, tracker, view, ends, suspects }
+    }
+
+    /// Makes it store the rotations that it finds, if it follows the files. All streams end once `ending` is due.
+    #[must_use]
+    pub fn recording(self, ending: Ending) -> Self {
+        Self { ending: self.follow.then_some(ending), ..self }
+    }
+
+    /// Makes it [adopt](Self::adopt) no rotation, truncation or new file, although it follows the files.
+    #[must_use]
+    pub fn without_new_files(self) -> Self {
+        Self { tracker: Tracker::new(&self.folder, self.set.clone(), false).into(), ..self }
+    }
+
+    /// Fails unless the folder fits the store. If it `stores`, the folder becomes the one whose rotations are followed.
+    pub async fn adopt(&self, stores: bool) -> Result<(), SourceError> {
+        self.look(Purpose::Adopt { stores }, true).await.map(drop)
+    }
+
+    /// The files as a cluster would find them now.
+    pub async fn inventory(&self) -> Result<Inventory, SourceError> {
+        self.look(Purpose::Preview, true).await.map(Inventory)
     }
 
     /// Whether none of the streams will grow again.
-    pub fn have_ended(&self) -> io::Result<bool> {
-        self.paths.iter().flatten().try_fold(true, |all, path| Ok(all && self.has_ended(path)?))
+    pub async fn have_ended(&self) -> Result<bool, SourceError> {
+        Ok(self.finality(&*self.look(Purpose::Read, false).await?).iter().all(|&it| it))
     }
 
-    /// The cursor at `offset`, where a line or a record must start, in the file as it is now.
-    pub fn cursor_at(&self, stream: StreamId, offset: Offset) -> Result<Cursor, SourceError> {
-        cursor_in(File::open(self.path(stream)?)?, offset)
+    async fn look(&self, purpose: Purpose, in_doubt: bool) -> Result<Arc<View>, SourceError> {
+        let mut tracker = self.tracker.lock().await;
+        let mut looked = tracker.look(purpose, in_doubt).await;
+        for _ in 1..LOOKS_MAX {
+            if !looked.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {
+                break;
+            }
+            looked = tracker.look(purpose, in_doubt).await;
+        }
+        let view = Arc::new(looked??);
+        // Blocks are made only under a map that is stored.
+        if purpose != Purpose::Preview && !view.awaits_truncation {
+            *self.view.lock().unwrap() = Some(view.clone());
+        }
+        Ok(view)
     }
 
-    /// The records of `stream`, which must be in protobuf.
-    pub fn records(&self, stream: StreamId) -> io::Result<RecordFile> {
-        RecordFile::new(File::open(self.path(stream)?)?)
+    async fn last_view(&self) -> Result<Arc<View>, SourceError> {
+        let last = self.view.lock().unwrap().clone();
+        match last {
+            Some(view) => Ok(view),
+            None => self.look(Purpose::Read, false).await,
+        }
     }
 
-    /// A `*.log` file that is none of the streams, and has something in it. Any trace could lack its spans.
-    fn new_file(&self) -> Option<String> {
-        let is_new = |entry: &fs::DirEntry| {
-            is_of_stream(&entry.file_name())
-                && !self.names.contains(&entry.file_name())
-                && fs::metadata(entry.path()).is_ok_and(|it| it.is_file() && it.len() > 0)
+    /// A view from which the streams' ends may be reported.
+    async fn settled_view(&self) -> Result<Arc<View>, SourceError> {
+        let purpose = if self.ending.is_some() { Purpose::Follow } else { Purpose::Read };
+        let started = Instant::now();
+        loop {
+            let view = self.look(purpose, false).await?;
+            if !view.awaits_truncation {
+                return Ok(view);
+            } else if started.elapsed() >= TRUNCATION_WAIT_MAX {
+                return Err(SourceError::Election(
+                    "a file was copied, and may be truncated next".into(),
+                ));
+            }
+            sleep(TRUNCATION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// For each stream, whether it has ended. One whose name has left the folder cannot get a `.done` file, and ends with the last of the others.
+    fn finality(&self, view: &View) -> Vec<bool> {
+        let has_ended = |chain: &FileChain| {
+            let entry = view.open_file(chain).map(|it| &it.entry);
+            let is_done =
+                |name: &str| self.set.naming.pattern().is_none() && view.listing.is_done(name);
+            let is_done = is_done(&chain.name)
+                || self.set.is_timed && entry.is_some_and(|it| is_done(&it.name));
+            let is_abandoned = view.is_home
+                && self.set.is_timed
+                && !view.listing.entries.contains_key(&chain.name)
+                && entry.is_none_or(|it| {
+                    it.idle_time() >= revising::IDLE_MIN && !self.set.naming.matches(&it.name)
+                });
+            (is_done || !is_abandoned).then_some(is_done || !self.follow)
         };
-        let new = fs::read_dir(&self.folder).ok()?.flatten().find(is_new)?;
-        Some(new.file_name().to_string_lossy().into())
+        let ended = Vec::from_iter(view.map.streams.iter().map(has_ended));
+        let have_all_ended =
+            !self.follow || ended.contains(&Some(true)) && !ended.contains(&Some(false));
+        ended.into_iter().map(|it| it.unwrap_or(have_all_ended)).collect()
     }
 
-    fn has_ended(&self, path: &Path) -> io::Result<bool> {
-        Ok(!self.follow || path.with_added_extension("done").try_exists()?)
+    async fn end(&self, view: &View, stream: StreamId) -> Result<Offset, SourceError> {
+        let chain = view.chain(stream)?;
+        let Some((extent, id)) = chain.open_extent() else {
+            return Ok(chain.next_offset().expect("no extent is open"));
+        };
+        let Located { entry, .. } = view.located(chain, id)?;
+        // Without a sample, a truncation of the file could not be told from its growth.
+        let is_unsampled =
+            self.ending.is_some() && view.is_home && view.map.files[&id].samples.is_empty();
+        let offset = if is_unsampled { extent.offset } else { extent.offset_of(entry.length) };
+        let (_, synced) = self.note_end(stream, offset);
+        if self.follow {
+            synced.up_to(&entry.path, offset).await;
+        }
+        Ok(offset)
+    }
+
+    /// Notes that `stream` reaches this `offset`. Returns the greatest end that it had before.
+    fn note_end(&self, stream: StreamId, offset: Offset) -> (Offset, Synced) {
+        let mut ends = self.ends.lock().unwrap();
+        let (longest, synced) = ends.entry(stream).or_default();
+        (std::mem::replace(longest, offset.max(*longest)), synced.clone())
+    }
+
+    /// A file with the name of a stream that is none, and has something in it. Any trace could lack its spans.
+    fn new_file(&self, view: &View) -> Option<String> {
+        let mut entries = view.listing.entries.values();
+        let new = entries.find(|it| {
+            it.later_length > 0
+                && self.set.naming.matches(&it.name)
+                && !self.set.names.contains(&it.name)
+        });
+        new.map(|it| it.name.clone())
+    }
+
+    fn has_ended(&self, chain: &FileChain) -> io::Result<bool> {
+        Ok(!self.follow
+            || self.folder.join(&chain.name).with_added_extension("done").try_exists()?)
     }
 
     /// Whether to go on waiting for the rest of the record at `start`, which looks torn.
-    fn may_be_finished(&self, stream: StreamId, start: Offset) -> io::Result<bool> {
+    fn may_be_finished(
+        &self,
+        stream: StreamId,
+        start: Offset,
+        chain: &FileChain,
+    ) -> io::Result<bool> {
         let mut suspects = self.suspects.lock().unwrap();
         let known = suspects.get(&stream).filter(|it| it.0 == start);
         let since = known.map_or_else(Instant::now, |it| it.1);
         suspects.insert(stream, (start, since));
-        Ok(since.elapsed() < UNFINISHED_FOR_MAX && !self.has_ended(self.path(stream)?)?)
-    }
-
-    fn path(&self, stream: StreamId) -> io::Result<&Path> {
-        let path = self.paths.get(stream.index()).ok_or(io::ErrorKind::NotFound)?;
-        path.as_deref().ok_or_else(|| io::Error::other("its name leaves the folder"))
-    }
-
-    async fn end(&self, stream: StreamId) -> io::Result<StreamEnd> {
-        let path = self.path(stream)?;
-        // The marker first, as a size that was taken before it could miss the last write.
-        let is_final = self.has_ended(path)?;
-        let offset = fs::metadata(path)?.len();
-        self.longest[stream.index()].fetch_max(offset, Relaxed);
-        if self.follow {
-            self.synced[stream.index()].up_to(path, offset).await;
-        }
-        Ok(StreamEnd { offset, is_final })
+        Ok(since.elapsed() < UNFINISHED_FOR_MAX && !self.has_ended(chain)?)
     }
 
     async fn reader(&self, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
-        let Interval { stream, from, until } = *interval;
-        let reader = FileReader {
-            file: File::open(self.path(stream)?)?,
-            next: from.offset,
-            end: until.offset,
-        };
-        let mut size = reader.file.metadata()?.len();
-        let longest = self.longest[stream.index()].fetch_max(size, Relaxed);
-        if size < from.offset {
-            return Err(if size < longest { Change::Shrunk } else { Change::Short }.into());
-        }
-        if reader.cursor(0)?.check != from.check {
-            return Err(Change::Replaced.into());
-        }
-        if from.has_ended() && size > from.offset && self.has_ended(self.path(stream)?)? {
-            return Err(Change::GrownAfterEnd.into());
+        let mut reader = self.reader_in(&*self.last_view().await?, interval);
+        // The files may have rotated since the last look, and may do so again during the next.
+        for _ in 0..2 {
+            if reader.is_ok() {
+                return reader;
+            }
+            reader = self.reader_in(&*self.look(Purpose::Read, true).await?, interval);
         }
         for _ in 0..CATCH_UP_LOOKS {
-            if size >= until.offset {
-                return Ok(Box::new(reader));
+            if !matches!(reader, Err(SourceError::BeyondEnd)) {
+                break;
             }
-            tokio::time::sleep(CATCH_UP_INTERVAL).await;
-            if std::mem::replace(&mut size, reader.file.metadata()?.len()) == size {
+            let longest = self.note_end(interval.stream, 0).0;
+            sleep(CATCH_UP_INTERVAL).await;
+            reader = self.reader_in(&*self.last_view().await?, interval);
+            if self.note_end(interval.stream, 0).0 == longest {
                 break;
             }
         }
-        Err(SourceError::BeyondEnd)
+        reader
+    }
+
+    fn reader_in(&self, view: &View, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
+        let Interval { stream, from, until } = *interval;
+        let (chain, is_empty) = (view.chain(stream)?, until.offset <= from.offset);
+        let nothing = || Ok(Box::new(FixedReader::new(from, &[])) as _);
+        let Some(extent) = chain.extent_at(from.offset) else {
+            return match chain.next_offset() {
+                Some(next) if from.offset >= next && until.offset > next => {
+                    Err(SourceError::BeyondEnd)
+                }
+                _ if is_empty => nothing(),
+                _ => Err(Change::Vanished.into()),
+            };
+        };
+        let Some(id) = extent.file else {
+            let bytes = extent.byte_at(from.offset) as usize..extent.byte_at(until.offset) as usize;
+            let padding = content::padding(self.set.format);
+            let bytes = padding.get(bytes.start..bytes.end.min(padding.len()));
+            return Ok(Box::new(FixedReader::new(from, bytes.unwrap_or_default())));
+        };
+        let may_truncate = view.is_home && self.set.is_timed;
+        if is_empty && !view.found.files.contains_key(&id) && (may_truncate || extent.end.is_some())
+        {
+            return nothing();
+        }
+        let (file, length) = view.open(stream, from.offset)?;
+        let is_intact = view.found.files[&id].is_intact;
+        let guard = (may_truncate && is_intact)
+            .then(|| (view.map.files[&id].samples.clone(), Instant::now()));
+        let size = extent.offset_of(length);
+        let end = extent
+            .end
+            .map(|it| extent.offset_of(if extent.has_vanished { it.max(length) } else { it }));
+        let reader = FileReader {
+            file,
+            next: from.offset,
+            end: until.offset.min(end.unwrap_or(Offset::MAX)),
+            guard,
+        };
+        let longest = if end.is_none() { self.note_end(stream, size).0 } else { Offset::MAX };
+        if size < from.offset || end.is_some() && size < reader.end {
+            return Err(if size < longest { Change::Shrunk } else { Change::Short }.into());
+        }
+        if reader.cursor(0)?.check != from.check || end.is_some_and(|it| it < from.offset) {
+            return Err(Change::Replaced.into());
+        }
+        if from.has_ended() && size > from.offset && self.has_ended(chain)? {
+            return Err(Change::GrownAfterEnd.into());
+        }
+        if size < reader.end { Err(SourceError::BeyondEnd) } else { Ok(Box::new(reader)) }
     }
 }
 
@@ -178,15 +329,44 @@ impl Source for Files {
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
-        let ends = join_all(streams.iter().map(|&stream| self.end(stream))).await;
-        let ends = ends.into_iter().map(|end| Ok(end?)).collect();
-        // After the ends, so that a file which was written before the last stream ended is not missed.
+        // The file first, as a length that was taken before it could miss the last write.
+        let is_stopped = self.ending.as_ref().map_or(Ok(false), Ending::is_due)?;
+        let view = self.settled_view().await?;
+        let is_unrecorded = self.set.catalog.is_none() || self.ending.is_some() && !view.is_home;
         if self.follow
-            && let Some(name) = self.new_file()
+            && is_unrecorded
+            && let Some(name) = self.new_file(&view)
         {
             return Err(Change::NewFile(name).into());
         }
-        Ok(Ends { stream_count: self.paths.len() as u32, ends, receivers: Vec::new() })
+        let finality = self.finality(&view);
+        let end = async |stream: StreamId| {
+            let offset = self.end(&view, stream).await?;
+            Ok(StreamEnd { offset, is_final: is_stopped || finality[stream.index()] })
+        };
+        let ends = join_all(Vec::from_iter(streams.iter().map(|&it| end(it)))).await;
+        Ok(Ends { stream_count: view.map.streams.len() as u32, ends, receivers: Vec::new() })
+    }
+
+    async fn file_end(&self, interval: &Interval) -> Result<Option<FileEnd>, SourceError> {
+        let Interval { stream, from, until } = *interval;
+        if until.offset.saturating_sub(from.offset) < FileMap::STRIDE / 2 {
+            return Ok(None);
+        }
+        // This fetches the map if it is outdated. A file that is gone need not be opened to be passed.
+        _ = self.reader(interval).await;
+        let view = self.last_view().await?;
+        let Some(extent) = view.chain(stream)?.extent_at(from.offset) else { return Ok(None) };
+        let Some(next) = extent.next_offset().filter(|&it| it <= until.offset) else {
+            return Ok(None);
+        };
+        let length = view
+            .open(stream, from.offset)
+            .ok()
+            .filter(|_| extent.has_vanished)
+            .map_or(0, |it| it.1);
+        let end = (next - FileMap::STRIDE).max(extent.offset_of(length)).max(from.offset);
+        Ok(Some(FileEnd { end, next, is_truncation: extent.file.is_none() }))
     }
 
     fn check_framing(
@@ -195,9 +375,17 @@ impl Source for Files {
         from: Cursor,
         until: Offset,
     ) -> Result<(), SourceError> {
-        let records = self.records(stream)?;
-        let Some(tear) = records.first_tear(from, until)? else { return Ok(()) };
-        if records.is_unfinished_at(tear.start)? && self.may_be_finished(stream, tear.start)? {
+        let view = self.view.lock().unwrap().clone().unwrap_or_default();
+        let StreamFile { file, extent } = view.open(stream, from.offset)?.0;
+        let (records, from) =
+            (RecordFile::new(file)?, Cursor { offset: extent.byte_at(from.offset), ..from });
+        let Some(tear) = records.first_tear(from, extent.byte_at(until))? else { return Ok(()) };
+        let (is_unfinished, start) =
+            (records.is_unfinished_at(tear.start)?, extent.offset_of(tear.start));
+        if is_unfinished
+            && extent.end.is_none()
+            && self.may_be_finished(stream, start, view.chain(stream)?)?
+        {
             return Err(SourceError::Unavailable(format!(
                 "its record at byte {} is unfinished, and may be torn",
                 tear.start
@@ -206,8 +394,9 @@ impl Source for Files {
         Err(Change::Torn(tear).into())
     }
 
-    fn file(&self, stream: StreamId) -> Option<io::Result<File>> {
-        Some(self.path(stream).and_then(File::open))
+    fn file(&self, stream: StreamId, offset: Offset) -> Option<Result<StreamFile, SourceError>> {
+        let view = self.view.lock().unwrap().clone().unwrap_or_default();
+        Some(view.open(stream, offset).map(|it| it.0))
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
@@ -215,48 +404,5 @@ impl Source for Files {
             (place, self.reader(&intervals[place]).await.map(|it| it as _))
         };
         stream::iter(0..intervals.len()).then(open).boxed()
-    }
-}
-
-/// The cursor at `offset` of `file`, where a line or a record must start.
-pub(crate) fn cursor_in(file: File, offset: Offset) -> Result<Cursor, SourceError> {
-    FileReader { file, next: offset, end: offset }.cursor(0)
-}
-
-fn is_of_stream(name: &OsStr) -> bool {
-    name.as_encoded_bytes().ends_with(b".log")
-}
-
-struct FileReader {
-    file: File,
-    next: Offset,
-    end: Offset,
-}
-
-impl FileReader {
-    fn read_at(&self, offset: Offset, buffer: &mut [u8]) -> Result<(), SourceError> {
-        self.file.read_exact_at(buffer, offset).map_err(SourceError::of_read)
-    }
-}
-
-#[async_trait]
-impl Reader for FileReader {
-    async fn read(&mut self, buffer: &mut [u8], _: usize) -> Result<Filled, SourceError> {
-        let bytes = self.end.saturating_sub(self.next).min(buffer.len() as u64) as usize;
-        self.read_at(self.next, &mut buffer[..bytes])?;
-        self.next += bytes as u64;
-        Ok(Filled { bytes, more: if self.next < self.end { More::Unbuffered } else { More::None } })
-    }
-
-    fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
-        let (offset, mut tail) = (self.next - unused_bytes as u64, [0; TAIL_CHECKSUM_BYTES]);
-        let tail = &mut tail[..offset.min(TAIL_CHECKSUM_BYTES as u64) as usize];
-        self.read_at(offset - tail.len() as u64, tail)?;
-        let check = if tail.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(tail) };
-        Ok(Cursor { check, ..Cursor::at(offset) })
-    }
-
-    fn seek(&mut self, from: Cursor, skip_bytes: u64) {
-        self.next = from.offset + skip_bytes;
     }
 }

@@ -14,7 +14,6 @@ use etg_span::otlp::Envelope;
 use etg_span::{Format, TraceId};
 use etg_stream::{Framing, Interval, StreamEnd};
 
-use crate::files::cursor_in;
 use crate::source::{Source, SourceError, open_one};
 use crate::tears::RecordFile;
 
@@ -34,27 +33,36 @@ pub async fn settle_start(
     let Interval { stream, mut from, until } = interval;
     let Framing::AfterFragment { bytes } = from.framing else { return Ok(interval) };
     from.framing = Framing::LineStart;
-    let Some(file) = source.file(stream).transpose()? else {
+    if source.is_remote() {
         return Ok(Interval { from, ..interval });
-    };
+    }
     // This checks that the file is still the same, and long enough.
     open_one(source, &[interval], 0).await?;
-    let fragment_start = from.offset.saturating_sub(bytes.into());
+    let Some(file) = source.file(stream, from.offset).transpose()? else {
+        return Ok(Interval { from, ..interval });
+    };
+    let within = file.within(interval);
+    let (start, end) = (within.from.offset, within.until.offset);
     let starts_anew = match format {
         _ if until.offset <= from.offset => until.is_final.then_some(true),
         Format::OtlpProto => {
-            let records = RecordFile::new(file.try_clone()?)?;
-            match records.has_record_at(from.offset, until.offset)? {
-                None if records.is_whole_at(fragment_start, until.offset)? => Some(false),
+            let records = RecordFile::new(file.file.try_clone()?)?;
+            match records.has_record_at(start, end)? {
+                None if records.is_whole_at(start.saturating_sub(bytes.into()), end)? => {
+                    Some(false)
+                }
                 found => found,
             }
         }
-        _ => starts_line(&file, format, interval, bytes.into())?,
+        _ => starts_line(&file.file, format, within, bytes.into())?,
     };
     Ok(match starts_anew {
         Some(true) => Interval { from, ..interval },
         None if !until.is_final => Interval { until: StreamEnd::at(from.offset), ..interval },
-        _ => Interval { from: cursor_in(file, fragment_start)?, ..interval },
+        _ => {
+            let from = file.cursor_at(from.offset.saturating_sub(bytes.into()));
+            Interval { from: from.map_err(SourceError::of_read)?, ..interval }
+        }
     })
 }
 

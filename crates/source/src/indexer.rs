@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::LazyLock;
 
-use etg_core::{Block, Counts, Stop};
+use etg_core::{Block, Counts, FileMap, Stop};
 use etg_index::{BlockIndex, RECORD_INDEX_BYTES_MAX};
 use etg_span::line::LINE_BYTES_MAX;
 use etg_span::otlp::RECORD_BYTES_MAX;
@@ -160,7 +160,10 @@ impl<'a, 'b> Indexer<'a, 'b> {
         }
         self.index.limit_errors(0);
         self.read_up_to(block.counts.bytes as usize).await?;
-        if block.end.has_ended() {
+        let skipped_offsets =
+            (block.end.offset - block.start.offset).saturating_sub(block.counts.bytes);
+        let ends_file = !self.tools.is_remote && skipped_offsets >= FileMap::STRIDE / 2;
+        if block.end.has_ended() || ends_file {
             self.end_stream()?;
         }
         let (found, expected) = (self.index.counts(), block.counts);

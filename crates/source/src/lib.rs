@@ -1,6 +1,6 @@
 //! Reads span streams, one block at a time.
 //!
-//! A [`Source`] is where the bytes come from. [`Files`] is the one made of `*.log` files, the crate
+//! A [`Source`] is where the bytes come from. [`Files`] is the one made of files, the crate
 //! `etg-kafka` has the one for a topic, and `etg-log` the one for the log of requests. Nothing above this
 //! crate asks which it has.
 //!
@@ -14,11 +14,13 @@ mod cached_block;
 mod expected;
 mod files;
 mod filled_tears;
+mod fixed_reader;
 mod fragments;
 mod indexer;
 mod long_records;
 mod open_records;
 mod source;
+mod stream_file;
 mod syncing;
 mod tears;
 mod truncated;
@@ -26,11 +28,15 @@ mod truncated;
 pub use block_reader::{BlockReader, NewBlock, ReaderLimits};
 pub use cached_block::CachedBlock;
 pub use etg_core::Stop;
-pub use files::{Files, TAIL_CHECKSUM_BYTES};
+pub use files::{
+    Catalog, FileSet, Files, Holding, Inventory, LENGTH_ZEROS_MAX, Naming, hole_bytes,
+};
+pub use fixed_reader::FixedReader;
 pub use open_records::WantedSpans;
 pub use source::{
-    Change, Ending, Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
-    Upcoming, check_cursor, open_one,
+    Change, Ending, Ends, FileEnd, Filled, IndexedRecord, More, Reader, Readers, Source,
+    SourceError, Upcoming, check_cursor, open_one,
 };
+pub use stream_file::{StreamFile, TAIL_CHECKSUM_BYTES};
 pub use tears::RecordFile;
 pub use truncated::Truncated;

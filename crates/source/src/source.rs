@@ -18,6 +18,8 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+use crate::stream_file::StreamFile;
+
 /// A set of append-only streams that can be read again.
 ///
 /// Any future or stream that a source returns may be dropped at any point. None may block the thread
@@ -77,9 +79,15 @@ pub trait Source: Send + Sync {
         Ok(())
     }
 
-    /// The file that is `stream`, if it is one. Only there can a record be read that does not fit in memory.
-    fn file(&self, _stream: StreamId) -> Option<io::Result<std::fs::File>> {
+    /// The file that has this `offset` of `stream`, if the streams are files. Only there can a record be read that does not fit in
+    /// memory. A reader must have been opened there just before.
+    fn file(&self, _stream: StreamId, _offset: Offset) -> Option<Result<StreamFile, SourceError>> {
         None
+    }
+
+    /// Where the file ends in which `interval` begins, if the interval goes on in another. No block has bytes of two files.
+    async fn file_end(&self, _interval: &Interval) -> Result<Option<FileEnd>, SourceError> {
+        Ok(None)
     }
 
     /// Opens a reader for each interval, and yields each with its place in `intervals` as soon as it
@@ -89,6 +97,17 @@ pub trait Source: Send + Sync {
     /// empty. A remote source makes one request to each server for all intervals that it has there.
     /// The caller expects to read about `wanted_bytes` of each.
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a>;
+}
+
+/// The end of a file that its stream has left behind. Any bytes after its last newline are a line.
+#[derive(Clone, Copy, Debug)]
+pub struct FileEnd {
+    /// The offset after its last byte.
+    pub end: Offset,
+    /// The offset at which the stream goes on.
+    pub next: Offset,
+    /// It is no file, but the padding that stands for a truncation.
+    pub is_truncation: bool,
 }
 
 /// When the present ends count as final, in a source that has no end of its own.
@@ -258,11 +277,33 @@ pub enum Change {
     #[error("has a torn record at byte {}: its writer has stopped within it, and valid records go on at byte {}", .0.start, .0.end)]
     Torn(Range<Offset>),
     /// The folder has gained a stream with this name.
-    #[error("has a new file {0} beside it, but the streams of a store are fixed when it is made")]
+    #[error("has a new file {0} beside it, but this store takes in no further streams")]
     NewFile(String),
     /// This copy of a file lacks bytes that some node has read. Unlike with [`Self::Shrunk`], this node has never seen it have them.
     #[error("has shrunk, or is a copy that is behind the one that was read")]
     Short,
+    /// A file of a stream that has rotated is not in the folder.
+    #[error(
+        "has lost what is still needed: one of its files is gone, or was truncated without a copy"
+    )]
+    Vanished,
+    /// The stream with this name has no file in the folder.
+    #[error("{0} of this store is missing")]
+    MissingFile(String),
+    /// With a reach in lines, this file has grown although its successor has a line.
+    #[error("has a rotated file {0} that has grown after the next one had a line")]
+    GrownAfterRotation(String),
+    /// With a reach in lines, a file was truncated, and this is its copy.
+    #[error("has a file that was truncated after it was copied to {0}, which may have lost lines")]
+    CopiedAndTruncated(String),
+    /// The files have rotated, and this folder is not the one whose rotations are followed.
+    #[error(
+        "has rotated, which is followed in only one folder, and not in copies on several machines"
+    )]
+    RotatedCopy,
+    /// This file is new, and the run does not follow the files.
+    #[error("{0} is a new file, which is taken in only with --follow")]
+    Unfollowed(String),
 }
 
 impl Change {
@@ -274,7 +315,25 @@ impl Change {
                 format!("{self}; to go on without them, run `etg accept-gap`")
             }
             Self::Torn(_) => format!("{self}; to go on without that record, run `etg accept-gap`"),
-            Self::NewFile(_) => format!("{self}; move that file away, or start a new store"),
+            Self::NewFile(_) => format!(
+                "{self}; move that file away, or start a new store with --reach-time and one folder"
+            ),
+            Self::Vanished => format!(
+                "{self}; put it back, or with --reach-time run `etg accept-gap` to go on without it"
+            ),
+            Self::MissingFile(_) => format!("{self}; put it back, or start a new store"),
+            Self::GrownAfterRotation(_) => format!(
+                "{self}; move those lines to the end of the newest file, or start a new store with --reach-time"
+            ),
+            Self::CopiedAndTruncated(_) => {
+                format!("{self}; restore the stream, or start a new store with --reach-time")
+            }
+            Self::RotatedCopy => format!(
+                "{self}; keep the collectors of one folder, and run `etg init` there if it has moved"
+            ),
+            Self::Unfollowed(_) => {
+                format!("{self}; give that flag, move the file away, or start a new store")
+            }
             Self::GrownAfterEnd => format!(
                 "{self}; to read on, remove its `.done` file and run with --follow, or if all streams have \
                 ended, start a new store"

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 const WAIT_MAX: Duration = Duration::from_millis(250);
 
 /// The length at which one file was last synced. The lock is held during a sync, so a file has only one at a time.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Synced(Arc<Mutex<Offset>>);
 
 impl Synced {

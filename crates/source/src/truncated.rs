@@ -5,10 +5,13 @@ use std::collections::BTreeMap;
 use async_trait::async_trait;
 use etg_core::{ConnectionId, Notice};
 use etg_span::Rules;
-use etg_stream::{Cursor, Interval, StreamId};
+use etg_stream::{Cursor, Interval, Offset, StreamId};
 use futures::StreamExt;
 
-use crate::source::{Ends, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError};
+use crate::source::{
+    Ends, FileEnd, Filled, IndexedRecord, More, Reader, Readers, Source, SourceError,
+};
+use crate::stream_file::StreamFile;
 
 /// A source in which an interval that starts in the record of one of `ends` stops at that cursor. Others are read as usual.
 pub struct Truncated {
@@ -40,8 +43,12 @@ impl Source for Truncated {
         self.source.forget(interval)
     }
 
-    fn file(&self, stream: StreamId) -> Option<std::io::Result<std::fs::File>> {
-        self.source.file(stream)
+    fn file(&self, stream: StreamId, offset: Offset) -> Option<Result<StreamFile, SourceError>> {
+        self.source.file(stream, offset)
+    }
+
+    async fn file_end(&self, interval: &Interval) -> Result<Option<FileEnd>, SourceError> {
+        self.source.file_end(interval).await
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], wanted_bytes: usize) -> Readers<'a> {

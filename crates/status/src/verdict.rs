@@ -84,6 +84,8 @@ pub fn stream_statuses(
         let (name, output) = (manifest.stream_name(id), stream.output_position);
         let indexed = StreamStatus::new(name, stream.totals, stream.indexed_offset, output);
         let unread = stream.unindexed_offsets.filter(|_| state != StreamState::Unreadable);
+        // The offsets between two files are no bytes.
+        let unread = unread.map(|it| it % etg_core::FileMap::STRIDE);
         StreamStatus { state, unread, lag_seconds, silent_seconds, ..indexed }
     }))
 }

@@ -31,6 +31,9 @@ pub struct Manifest {
     /// A migrated store has none: see [`Store::streams_folder`](crate::Store::streams_folder).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder: Option<String>,
+    /// Set if the streams are the files whose names match this pattern, in place of `*.log`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pattern: Option<String>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
     pub topic: Option<TopicOrigin>,
     /// Set if the streams are the slots of a log of requests. More of them may then be added.
@@ -106,6 +109,7 @@ impl Manifest {
             input,
             streams,
             folder: None,
+            pattern: None,
             topic: None,
             log: None,
             made_at: None,
@@ -146,7 +150,7 @@ impl Manifest {
 
     /// Whether streams may be added after the store was made.
     pub fn may_gain_streams(&self) -> bool {
-        self.topic.is_some() || self.log.is_some()
+        self.has_record_offsets() || self.settings.bounds.reach.millis.is_some()
     }
 
     /// Fails if `plan` cannot have been made for this store's streams.
@@ -176,7 +180,8 @@ impl Manifest {
     pub fn stream_name(&self, stream: StreamId) -> String {
         let added = || match &self.topic {
             Some(topic) => format!("{}-{}", topic.name, stream.0),
-            None => LogOrigin::stream_name(stream.0),
+            None if self.log.is_some() => LogOrigin::stream_name(stream.0),
+            None => format!("{}#{}", self.pattern.as_deref().unwrap_or("*.log"), stream.0),
         };
         self.streams.get(stream.index()).cloned().unwrap_or_else(added)
     }

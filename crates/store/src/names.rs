@@ -8,6 +8,7 @@ use crate::Disk;
 
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const INDEX: &str = "index";
+pub(crate) const FILES: &str = "files";
 pub(crate) const GAPS: &str = "gaps";
 /// The folder of the spare copies.
 pub const SPARES: &str = "spares";
@@ -27,6 +28,7 @@ pub(crate) const OWN_NAMES: [&str; 22] = [
     SAMPLED_LOW_WATERMARKS,
     "windows",
     "settings",
+    FILES,
     GAPS,
     SPARES,
     STREAMS_FOLDER,

@@ -1,4 +1,5 @@
 //! Decides which traces lie near a [gap](etg_core::Gap), a record that was skipped as malformed, or a line that runs into another.
+//! The truncation of a file marks only the traces within a reach, as it may come every few seconds.
 //!
 //! A window looks back as far as its oldest row, so its plan tells only whether any trace can be near. Each trace is
 //! judged by its own lookback. That is a time, and a gap is a range of offsets, so the plans' blocks translate.
@@ -22,6 +23,8 @@ pub struct Nearness {
     lost_until: Option<LogicalTime>,
     /// By when all blocks had entered that may hide spans, in the plans below `searched_below`.
     skipped_until: Option<LogicalTime>,
+    /// By when the last truncation of a file was seen, in the plans below `searched_below`.
+    truncated_until: Option<LogicalTime>,
     searched_below: WindowId,
 }
 
@@ -44,7 +47,8 @@ impl Nearness {
             gap.was_indexed && gap.window <= plan.window && gap.time >= table.remembers_from
         });
         self.may_be_near = has_overlap || is_remembered;
-        if !self.may_be_near && !plan.streams.iter().any(|it| it.totals.may_hide_spans()) {
+        let mut totals = plan.streams.iter().map(|it| it.totals);
+        if !self.may_be_near && !totals.any(|it| it.may_hide_spans() || it.truncations > 0) {
             return Ok(());
         }
         let is_early = |entry: &&BlockEntry| {
@@ -59,6 +63,10 @@ impl Nearness {
             let skipping =
                 listing.blocks.iter().filter(|it| it.indexed.block.counts.may_hide_spans());
             self.skipped_until = self.skipped_until.max(skipping.map(|it| it.entered.end).max());
+            let truncations =
+                listing.blocks.iter().filter(|it| it.indexed.block.counts.truncations > 0);
+            self.truncated_until =
+                self.truncated_until.max(truncations.map(|it| it.entered.end).max());
         }
         self.searched_below = plan.window.next();
         Ok(())
@@ -67,11 +75,13 @@ impl Nearness {
     /// The mark, if any, for what the window of `plan` outputs of a row that has these `needs`.
     pub fn doubts(&self, gaps: &Gaps, plan: &Plan, table: &TablePlan, needs: Needs) -> Doubts {
         let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
-        let remembers_from = table.remembers_from;
+        let (remembers_from, reach) =
+            (table.remembers_from, plan.settings.bounds.reach.millis.unwrap_or(0));
         let from = needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(remembers_from);
         let is_near = gaps.are_near_from(plan, from)
             || self.may_be_near && self.lost_until >= Some(from)
-            || self.skipped_until >= Some(from);
+            || self.skipped_until >= Some(from)
+            || self.truncated_until >= Some(needs.owed_from.minus(reach).max(from));
         Doubts::default().with(Doubt::NearGap, is_near)
     }
 }

@@ -44,6 +44,7 @@ impl From<BlockEntry> for crate::BlockEntry {
             skipped_records: 0,
             ambiguous_lines: 0,
             glued_lines: 0,
+            truncations: 0,
         };
         let BlockEntry { stream, start, end, digest, .. } = old;
         let indexed = crate::IndexedBlock {

@@ -14,6 +14,7 @@ use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
 use super::init;
+use crate::flags::folder::files_of;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::members::REFRESH_INTERVAL;
@@ -68,6 +69,11 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             let source =
                 args.streams.open_log(location, &manifest).await?.source(args.end.ending());
             Box::new(source.asking(Arc::new(report_calls::Client::new(&manifest)?)))
+        }
+        None if let Some(Source::Folder(folder)) = source => {
+            args.streams.check(&manifest)?;
+            let files = files_of(folder, &store, &manifest, args.end.follows(&manifest))?;
+            Box::new(files.recording(args.end.ending()))
         }
         None => args.streams.open(location, &manifest, &args.end, args.node.memory).await?,
     };

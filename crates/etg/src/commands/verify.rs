@@ -6,20 +6,21 @@ use std::ops::Range;
 use std::path::Path;
 use std::process::ExitCode;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use etg_core::Gaps;
 use etg_kafka::{Client, Edge};
 use etg_log::{Log, LogSource};
 use etg_reference::{Expected, Flaw, Report, Rules};
-use etg_source::{Change, Ending, Files, Filled, More, SourceError, open_one};
+use etg_source::{Change, Ending, Filled, Inventory, More, RecordFile, SourceError, open_one};
 use etg_span::Format;
 use etg_status::words::several;
-use etg_store::{Manifest, Output, Sections, Store};
+use etg_store::{Manifest, Output, Sections, Store, StoredPlan};
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use tempfile::TempDir;
 
 use super::accept_gap::freed::{first_boundary, freed_bytes};
 use super::cat;
+use crate::flags::folder::files_of;
 use crate::flags::{Source, StoreFlag, StreamsFlags};
 use crate::reader_reports::report_damage;
 use crate::terminal;
@@ -81,6 +82,12 @@ async fn verify(args: Args, store: Store, manifest: Manifest) -> Result<ExitCode
     let reach = log.iter().filter_map(|settings| settings.bounds.lines_alone()).min();
     match reach {
         _ if is_trimmed => expected = expected.of_partial_streams(),
+        // The reference counts the lines of each rotated file from 0.
+        Some(_)
+            if store
+                .file_map(0)
+                .await?
+                .is_some_and(|it| it.has_rotated(manifest.streams.len())) => {}
         Some(reach) => expected = expected.with_reach(reach),
         None => expected = expected.with_reach_in_time(),
     }
@@ -187,9 +194,26 @@ async fn read_streams(
     let input = manifest.input.to_string().parse()?;
     Ok(match &args.streams.source {
         Some(Source::Folder(folder)) if manifest.log.is_none() => {
+            let (files, gaps) =
+                (files_of(folder, store, manifest, true)?, store.gaps(manifest).await?);
+            let files = files
+                .inventory()
+                .await
+                .with_context(|| format!("cannot read {}", folder.display()))?;
+            if files.map().has_rotated(manifest.streams.len()) || manifest.pattern.is_some() {
+                let copy = copy_extents(
+                    &files,
+                    &gaps,
+                    store.latest_plan().await?.filter(|_| is_finished),
+                )?;
+                return Ok((
+                    Expected::from_streams_of(input, copy.path(), rules)?,
+                    !files.is_whole(),
+                ));
+            }
             let is_trimmed = has_freed_start(folder, manifest)?;
-            let mended = without_tears(folder, manifest, &store.gaps(manifest).await?, is_trimmed)?;
-            let folder = mended.as_ref().map_or(folder.as_path(), TempDir::path);
+            let mended = without_tears(folder, manifest, &gaps, is_trimmed)?;
+            let folder = mended.as_ref().map_or(&**folder, TempDir::path);
             (Expected::from_streams_of(input, folder, rules)?, is_trimmed)
         }
         None | Some(Source::Folder(_) | Source::Bucket(_)) => {
@@ -209,6 +233,31 @@ async fn read_streams(
     })
 }
 
+/// A folder with a `*.log` file for each extent of the `files`, in their order, up to the `last` plan and without the `gaps`. One
+/// that is a whole file is only linked.
+fn copy_extents(files: &Inventory, gaps: &Gaps, last: Option<StoredPlan>) -> Result<TempDir> {
+    let folder = TempDir::new()?;
+    File::create(folder.path().join("empty.log"))?;
+    for holding in files.holdings() {
+        let (stream, extent) = (holding.stream, holding.extent);
+        let until = last
+            .as_ref()
+            .map(|it| it.streams.get(stream.index()).map_or(0, |it| it.indexed.offset));
+        let end = extent.offset_of(holding.bytes().end).min(until.unwrap_or(Offset::MAX));
+        for offsets in gaps.outside(stream, extent.offset..end) {
+            let path = folder.path().join(format!("{:010}-{:020}.log", stream.0, offsets.start));
+            let (mut file, start) = (File::open(holding.path())?, extent.byte_at(offsets.start));
+            if (start, extent.byte_at(offsets.end)) == (0, file.metadata()?.len()) {
+                std::os::unix::fs::symlink(std::path::absolute(holding.path())?, path)?;
+            } else {
+                file.seek(SeekFrom::Start(start))?;
+                io::copy(&mut file.take(offsets.end - offsets.start), &mut File::create(path)?)?;
+            }
+        }
+    }
+    Ok(folder)
+}
+
 /// If any file has torn records that were given up: a folder in which a malformed record takes the place of each. So it does for
 /// a freed start in protobuf, which may end within a record.
 ///
@@ -220,8 +269,7 @@ fn without_tears(
     is_trimmed: bool,
 ) -> Result<Option<TempDir>> {
     const MALFORMED_RECORD: [u8; 5] = [0, 0, 0, 1, 0xff];
-    let (files, streams) =
-        (Files::new(folder, &manifest.streams, false), (0..).map(StreamId).zip(&manifest.streams));
+    let streams = (0..).map(StreamId).zip(&manifest.streams);
     if manifest.input != Format::OtlpProto {
         return Ok(None);
     }
@@ -235,7 +283,9 @@ fn without_tears(
             None => 0,
         };
         starts.push(start);
-        if let Some(tear) = files.records(stream)?.tears(Cursor::at(start), gaps, stream)?.first() {
+        if let Some(tear) =
+            RecordFile::new(File::open(&path)?)?.tears(Cursor::at(start), gaps, stream)?.first()
+        {
             bail!(
                 "the store cannot be checked: stream {name} {}. Run `etg accept-gap` if the cluster has halted \
                  there. If it has gone past that place, the store lacks spans; start a new one",

@@ -2,6 +2,7 @@
 
 mod alerts;
 pub mod bounds;
+pub mod folder;
 mod memory;
 pub mod policies;
 mod redaction;
@@ -21,6 +22,8 @@ pub use self::redaction::RedactionFlags;
 pub use self::retention::RetentionFlags;
 pub use self::span_metrics::has_details as has_span_metrics_details;
 pub use self::store::StoreFlag;
-pub use self::streams::{EndFlags, KafkaConfigFlag, Source, StreamsFlags, log_location, open_log};
+pub use self::streams::{
+    EndFlags, KafkaConfigFlag, Source, StreamsFlags, check_pattern, log_location, open_log,
+};
 pub use self::tls::TlsFlags;
 pub use self::values::{Setting, Values};

@@ -15,10 +15,10 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use etg_core::{ReceiverReport, ReceiverState};
 use etg_rpc::grpc::Tls;
-use etg_source::Files;
 use etg_status::Followers;
 use etg_store::{Location, Manifest, Store};
 
+use crate::flags::folder::files_of;
 use crate::flags::{EndFlags, Source, open_log};
 
 /// How often to try the lock. A run that is merely testing the lock holds it far more briefly than
@@ -63,8 +63,8 @@ impl Run<'_> {
         }
         let (have_ended, remedy) = match self.source {
             Some(Source::Folder(streams)) if self.manifest.log.is_none() => {
-                let streams = Files::new(streams, &self.manifest.streams, true);
-                (streams.have_ended()?, "give --follow too")
+                let streams = files_of(streams, self.store, self.manifest, true)?;
+                (streams.have_ended().await?, "give --follow too")
             }
             _ => (false, "leave out --stop-at-end"),
         };

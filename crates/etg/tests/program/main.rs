@@ -63,6 +63,7 @@ mod report_calls;
 mod request_log;
 mod resume;
 mod retention;
+mod rotation;
 mod sampled;
 mod secrets;
 mod sender_configs;

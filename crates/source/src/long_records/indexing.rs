@@ -64,7 +64,8 @@ pub fn first_skipped(cached: &CachedBlock, source: &dyn Source) -> Option<usize>
         bytes.len() > RECORD_BYTES_MAX
             || bytes.len() > DENSE_BYTES_MIN && index.fingerprints_of(*line).is_empty()
     })?;
-    let can_read_again = source.is_remote() || source.file(block.stream).is_some();
+    let can_read_again =
+        source.is_remote() || source.file(block.stream, block.start.offset).is_some();
     can_read_again.then_some(long.start as usize)
 }
 
@@ -85,10 +86,11 @@ pub async fn index(
     let (format, _giant) = (tools.format, tools.giant_lock.lock().await);
     tools.open_records.lock().unwrap().shrink();
     // `within` says where the record is in `file`.
-    let (file, within, spilled) = match source.file(interval.stream) {
+    let (file, within, spilled) = match source.file(interval.stream, interval.from.offset) {
         _ if format == Format::Lines => return Ok(Found::Indivisible),
         Some(file) => {
-            let (file, mut within) = (file?, interval);
+            let file = file?;
+            let (mut within, file) = (file.within(interval), file.file);
             // The interval of a block that ends within its record does not say where the record ends.
             if matches!(share, Share::Until(end) if end.pieces_read() > 0) {
                 within.until = StreamEnd { offset: file.metadata()?.len(), is_final: true };

@@ -7,8 +7,11 @@ use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use etg_core::{Gap, WindowId};
-use etg_source::{Files, RecordFile, SourceError, TAIL_CHECKSUM_BYTES, check_cursor};
+use etg_core::{Extent, Gap, WindowId};
+use etg_source::{
+    Files, LENGTH_ZEROS_MAX, RecordFile, SourceError, StreamFile, TAIL_CHECKSUM_BYTES,
+    check_cursor, hole_bytes,
+};
 use etg_span::Format;
 use etg_store::{ProposedGap, StoredPlan};
 use etg_stream::{Cursor, Offset, StreamId};
@@ -16,17 +19,12 @@ use etg_stream::{Cursor, Offset, StreamId};
 use super::Search;
 use crate::terminal::say;
 
-/// A file that begins with so many zeros counts as freed.
-const ZEROS_MIN: u64 = 8;
-/// So many bytes of the length before a protobuf record can be zeros.
-const LENGTH_ZEROS_MAX: u64 = 3;
-
 impl Search {
     /// The gap that lets a cluster which starts over pass the freed starts of the files, unless it can do so already.
     pub(super) async fn gap_for_freed_starts(&self) -> Result<Option<Gap>> {
         let (Some(folder), manifest) = (self.folder(), &self.manifest) else { return Ok(None) };
         let (accepted, mut gap) = (self.store.gaps(manifest).await?, Gap::default());
-        for (stream, name) in (0..).map(StreamId).zip(&manifest.streams) {
+        for (stream, name) in self.unrotated_streams().await? {
             let path = folder.join(name);
             let Some(freed) = freed_bytes(&path) else { continue };
             let cursor = self.cursor_after(folder, stream, freed)?;
@@ -51,7 +49,7 @@ impl Search {
             return self.check_lines_go_on_from(&latest).await.map(|()| false);
         }
         let mut resumes_at = Vec::new();
-        for (stream, name) in (0..).map(StreamId).zip(&manifest.streams) {
+        for (stream, name) in self.unrotated_streams().await? {
             let Some(freed) = freed_bytes(&folder.join(name)) else { continue };
             if freed + TAIL_CHECKSUM_BYTES as u64
                 <= oldest.streams[stream.index()].needed_from.offset
@@ -94,8 +92,8 @@ impl Search {
     /// Fails if the reach is in lines, and a file is freed beyond the place up to which `plan` has counted them.
     pub(super) async fn check_lines_go_on_from(&self, plan: &StoredPlan) -> Result<()> {
         let Some(folder) = self.folder() else { return Ok(()) };
-        for (stream, planned) in (0..).map(StreamId).zip(&plan.streams) {
-            if self.is_freed(folder, stream, planned.indexed).await? {
+        for (stream, _) in self.unrotated_streams().await? {
+            if self.is_freed(folder, stream, plan.streams[stream.index()].indexed).await? {
                 self.check_has_reach_in_time(stream)?;
             }
         }
@@ -158,22 +156,14 @@ impl Search {
             first_boundary(&folder.join(&name), manifest.input, freed)?.with_context(|| {
                 format!("the start of stream {name} was freed, and nothing whole follows it yet")
             })?;
-        Ok(Files::new(folder, &manifest.streams, false).cursor_at(stream, offset)?)
+        let (file, extent) = (File::open(folder.join(&name))?, Extent::default());
+        Ok(StreamFile { file, extent }.cursor_at(offset)?)
     }
 }
 
 /// How many zeros the file begins with, if it can be read and its start was freed.
 pub fn freed_bytes(path: &Path) -> Option<u64> {
-    let file = File::open(path).ok()?;
-    // A hole of terabytes need not be read. Not every file system knows where one ends.
-    let mut zeros = rustix::fs::seek(&file, rustix::fs::SeekFrom::Data(0)).unwrap_or(0);
-    for byte in BufReader::new(file).bytes() {
-        match byte.ok()? {
-            0 => zeros += 1,
-            _ => break,
-        }
-    }
-    (zeros >= ZEROS_MIN).then_some(zeros)
+    hole_bytes(&File::open(path).ok()?).ok()?
 }
 
 /// The first offset after the `freed` bytes at which a line or a record is sure to start.

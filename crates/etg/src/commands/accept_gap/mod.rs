@@ -12,6 +12,7 @@ pub(super) mod freed;
 mod plans;
 mod stretches;
 mod tears;
+mod vanished;
 
 use std::io::{self, IsTerminal};
 use std::ops::Range;
@@ -34,6 +35,7 @@ use etg_stream::{Offset, StreamId};
 use tokio::time::timeout;
 
 use super::repair;
+use crate::flags::folder::files_of;
 use crate::flags::{Source, StoreFlag, StreamsFlags, log_location};
 use crate::node::upgrading;
 use crate::terminal::say;
@@ -114,7 +116,9 @@ async fn search_all(search: &Search) -> Result<()> {
         (_, Some(origin)) => search.give_up_segments(origin).await? || search.unpin_log().await?,
         (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,
         (Some(Source::Folder(folder)), None) => {
-            search.give_up_freed_starts(folder).await? || search.give_up_tears(folder).await?
+            search.give_up_vanished_files().await?
+                || search.give_up_freed_starts(folder).await?
+                || search.give_up_tears().await?
         }
         _ => false,
     };
@@ -133,8 +137,9 @@ async fn search_all(search: &Search) -> Result<()> {
         search.give_up_parts(repair).await? || has_gap || search.try_window(repair).await?;
     let has_lost_settings = search.give_up_settings().await?;
     // A file that is not here may be on another machine, and one whose start was freed looks replaced.
-    let is_change =
-        |it: SourceError| matches!(it, SourceError::Changed(Change::Short | Change::Shrunk));
+    let is_change = |it: SourceError| {
+        matches!(it, SourceError::Changed(Change::Short | Change::Shrunk | Change::Vanished))
+    };
     match (has_found || has_lost_plans || has_lost_settings, search.has_mended.load(Relaxed)) {
         (true, _) => {}
         (false, _) if let Some(change) = search.changed_file(is_change).await? => {
@@ -162,6 +167,20 @@ impl Search {
             Some(Source::Folder(folder)) if self.manifest.log.is_none() => Some(folder),
             _ => None,
         }
+    }
+
+    /// The streams, if they are files.
+    fn files(&self) -> Result<Option<Files>> {
+        self.folder().map(|it| files_of(it, &self.store, &self.manifest, true)).transpose()
+    }
+
+    /// The name of each stream that is still just the file of that name. Only the start of such a file is freed.
+    async fn unrotated_streams(&self) -> Result<Vec<(StreamId, &String)>> {
+        let map = self.store.file_map(0).await?.unwrap_or_default();
+        let streams = (0..).map(StreamId).zip(&self.manifest.streams);
+        Ok(streams
+            .filter(|it| map.streams.get(it.0.index()).is_none_or(|it| !it.has_rotated()))
+            .collect())
     }
 
     /// Fails if `--streams` may name other files than the store's, from which no part could be rebuilt.
@@ -192,7 +211,7 @@ impl Search {
     async fn changed_file(&self, counts: fn(SourceError) -> bool) -> Result<Option<String>> {
         let Some(folder) = self.folder() else { return Ok(None) };
         let Some(plan) = self.store.latest_plan().await? else { return Ok(None) };
-        let files = Files::new(folder, &self.manifest.streams, false);
+        let files = files_of(folder, &self.store, &self.manifest, false)?;
         for (id, stream) in (0..).map(StreamId).zip(&plan.streams) {
             if check_cursor(&files, id, stream.indexed).await.is_err_and(counts) {
                 let (name, folder) = (self.manifest.stream_name(id), folder.display());

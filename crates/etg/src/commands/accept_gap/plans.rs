@@ -14,7 +14,7 @@ use super::freed::freed_bytes;
 use super::stretches::Listed;
 use super::{Search, assemblers};
 use crate::commands::repair;
-use crate::flags::{EndFlags, Source};
+use crate::flags::EndFlags;
 use crate::terminal::say;
 
 /// What the streams lack for making some windows again.
@@ -256,7 +256,7 @@ impl Search {
 
     /// Whether the log of requests has no intact ID, or some file is missing.
     async fn are_streams_gone(&self) -> Result<bool> {
-        let Self { args, manifest, .. } = self;
+        let manifest = &self.manifest;
         if manifest.log.is_some() {
             let location = self.log_location()?;
             if location.open()?.is_none() {
@@ -267,12 +267,11 @@ impl Search {
                 id => Ok(id?.is_none()),
             };
         }
-        let Some(Source::Folder(folder)) = &args.streams.source else { return Ok(false) };
+        let Some(folder) = self.folder() else { return Ok(false) };
         let is_gone = |name| folder.join(name).try_exists().map(|it| !it);
-        Ok(manifest
-            .streams
-            .iter()
-            .try_fold(false, |any, name| is_gone(name).map(|it| any || it))?)
+        let mut streams = self.unrotated_streams().await?.into_iter();
+        Ok(streams
+            .try_fold(!folder.try_exists()?, |any, (_, name)| is_gone(name).map(|it| any || it))?)
     }
 
     /// Says what the streams lack, unless they have the errors of all traces that were not output before `window`. It

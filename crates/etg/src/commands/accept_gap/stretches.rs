@@ -13,7 +13,7 @@ use etg_core::{Block, BlockEntry, Gap, Gaps, IndexedBlock, Plan, RestartPoint, W
 use etg_kafka::Edge;
 use etg_log::Log;
 use etg_recovery::{RebuildError, Repair};
-use etg_source::{Files, Truncated};
+use etg_source::Truncated;
 use etg_span::Format;
 use etg_store::{LostRun, StoredPlan, Stretch};
 use etg_stream::{Cursor, Interval, Offset, Position, StreamEnd, StreamId};
@@ -150,7 +150,7 @@ impl Search {
         for range in holes.outside(stream, needed.offsets()) {
             let is_first = range.start == needed.from.1.offset;
             let from = if is_first { needed.from.1 } else { Cursor::at(range.start) };
-            let mut from = self.with_checksum(stream, from)?;
+            let mut from = self.with_checksum(stream, from).await?;
             let cuts = unfinished.iter().map(|it| it.streams[stream.index()].needed_from.offset);
             // A last segment or record that is needed only in part must begin an interval, to be `Truncated`.
             let cuts = cuts.chain([needed.until.1.offset]);
@@ -168,11 +168,16 @@ impl Search {
     }
 
     /// No plan has the checksum by which a collector recognises a file in the middle of a stretch.
-    fn with_checksum(&self, stream: StreamId, cursor: Cursor) -> Result<Cursor, RebuildError> {
-        match self.folder().filter(|_| cursor.check == 0) {
-            Some(folder) => Files::new(folder, &self.manifest.streams, false)
-                .cursor_at(stream, cursor.offset)
-                .map_err(RebuildError::from),
+    async fn with_checksum(
+        &self,
+        stream: StreamId,
+        cursor: Cursor,
+    ) -> Result<Cursor, RebuildError> {
+        match self.files().ok().flatten().filter(|_| cursor.check == 0) {
+            Some(files) => Ok(Cursor {
+                check: files.inventory().await?.cursor_at(stream, cursor.offset)?.check,
+                ..cursor
+            }),
             None => Ok(cursor),
         }
     }

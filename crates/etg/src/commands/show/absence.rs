@@ -142,7 +142,10 @@ pub async fn explain(
 fn streams_of(args: &Args, folders: &[String]) -> StreamsFlags {
     let own_folder = folders.iter().map(PathBuf::from).find(|folder| folder.is_dir());
     let config = KafkaConfigFlag { kafka_config: args.kafka.kafka_config.clone() };
-    StreamsFlags { source: args.streams.clone().or(own_folder.map(Source::Folder)), config }
+    StreamsFlags {
+        source: args.streams.clone().or(own_folder.map(|it| Source::Folder(it.into()))),
+        config,
+    }
 }
 
 /// For each stream, the position before which retention has deleted the traces of all errors.

@@ -181,6 +181,7 @@ async fn open_store(
             args.run_dir.display()
         )
     })?;
+    args.init.is_finite = !args.end.follows(&args.init.settings()?);
     let (store, manifest) = init::run(&args.init).await?;
     spare_memory(
         assembler_memory,

@@ -1,0 +1,213 @@
+//! Which files make up each stream, when files rotate.
+//!
+//! A stream is a chain of *extents*, each a range of one file. Only the last may be open, which means that it ends where its file
+//! does. For example, `a.log` is renamed at 500 bytes, and a new `a.log` has 80:
+//!
+//! ```text
+//! offsets of the stream   0 ........ 500            500 + STRIDE ..... 580 + STRIDE
+//! bytes of the files      a.log.1: 0 to 500         a.log: 0 to 80, and open
+//! ```
+//!
+//! # Invariants
+//!
+//! 1. **An offset never changes its meaning.** A revision only closes extents, appends new ones, and forgets old ones. So a block
+//!    can be read again under any later revision, also after a rewind.
+//! 2. **A revision is stored before any end is reported that depends on it**, and only if its number is free.
+//! 3. **[`FileMap::STRIDE`] unused offsets follow each closed extent.** So a node whose map is outdated cannot take an offset of
+//!    the next file for one of the last. It finds that file too short, and fetches the map.
+//! 4. **Each byte of a file is in at most one extent.**
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use etg_stream::{Offset, StreamId};
+use serde::{Deserialize, Serialize};
+
+/// One revision of the map. The [module](self) explains it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileMap {
+    /// Its number, from 1. A map that is not stored has 0.
+    pub revision: u64,
+    /// The inode of the folder whose collectors may revise it. Any other folder is a copy.
+    pub folder_inode: u64,
+    /// The streams, in order.
+    pub streams: Vec<FileChain>,
+    /// The files that are in some extent, or are still in the folder and must not be read again.
+    pub files: BTreeMap<FileId, KnownFile>,
+    /// How many IDs were given to files.
+    pub file_count: u64,
+    /// With a reach in lines: further files that have the names of streams, and were empty beside a running cluster.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub empty_names: BTreeSet<String>,
+}
+
+/// Tells a file from all others of its store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileId(pub u64);
+
+/// The files of one stream.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileChain {
+    /// The name under which the newest of them was written.
+    pub name: String,
+    /// Its extents, oldest first.
+    pub extents: Vec<Extent>,
+}
+
+/// A range of one file, and its place in a stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// The stream's offset at which it begins.
+    pub offset: Offset,
+    /// The file. An extent without one stands for a truncation, which may have lost lines, and reads as an empty line or record.
+    pub file: Option<FileId>,
+    /// The byte of the file at which it begins.
+    pub start: u64,
+    /// The byte of the file at which it ends, unless it is open.
+    pub end: Option<u64>,
+    /// The file was gone when the extent was closed. `end` is then only how far it is known to have been read.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_vanished: bool,
+}
+
+/// How a file is recognised, whatever it is called.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KnownFile {
+    /// What it was called at the last revision.
+    pub name: String,
+    /// Its inode then, unless it has never been seen.
+    pub inode: Option<Inode>,
+    /// Its first bytes, and some later ones. They tell a copy of it, and that it was truncated.
+    pub samples: Vec<Sample>,
+    /// What becomes of its bytes.
+    pub usage: Usage,
+}
+
+/// An inode's number is used again as soon as its file is deleted, so the time of its birth goes with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Inode {
+    /// The number.
+    pub number: u64,
+    /// The birth in nanoseconds since 1970, if the file system keeps that.
+    pub born_nanos: Option<u64>,
+}
+
+/// The checksum of some bytes of a file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// Where they are.
+    pub bytes: Range<u64>,
+    /// Their XXH3.
+    pub checksum: u64,
+}
+
+/// What becomes of the bytes of a [`KnownFile`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Usage {
+    /// An extent of it is open.
+    #[default]
+    Open,
+    /// Closed extents have, or have had, all that lies before this byte.
+    ReadUntil(u64),
+    /// It has repeated the first so many bytes of another file, and is not read unless it grows.
+    CopyOf(u64),
+    /// It is never read, or no more of it is. It was rotated before the store was made, or it has vanished.
+    Ignored,
+}
+
+impl Extent {
+    /// The stream's offset of this `byte` of the file.
+    pub fn offset_of(&self, byte: u64) -> Offset {
+        self.offset + byte.saturating_sub(self.start)
+    }
+
+    /// The byte of the file at this `offset` of the stream.
+    pub fn byte_at(&self, offset: Offset) -> u64 {
+        self.start + offset.saturating_sub(self.offset)
+    }
+
+    /// Where the next extent begins, unless this one is open.
+    pub fn next_offset(&self) -> Option<Offset> {
+        self.end.map(|end| self.offset_of(end) + FileMap::STRIDE)
+    }
+}
+
+impl FileChain {
+    /// The extent that `offset` lies in or just behind, unless that is forgotten or does not exist yet.
+    pub fn extent_at(&self, offset: Offset) -> Option<&Extent> {
+        let extent = self.extents[..self.extents.partition_point(|it| it.offset <= offset)].last();
+        extent.filter(|it| it.next_offset().is_none_or(|next| offset < next))
+    }
+
+    /// The last extent and its file, if that extent is open.
+    pub fn open_extent(&self) -> Option<(Extent, FileId)> {
+        let last = self.extents.last().filter(|it| it.end.is_none())?;
+        Some((*last, last.file?))
+    }
+
+    /// Where the next extent begins, unless the last is open.
+    pub fn next_offset(&self) -> Option<Offset> {
+        self.extents.last().map_or(Some(0), Extent::next_offset)
+    }
+
+    /// Whether it is anything else than one file from its start on.
+    pub fn has_rotated(&self) -> bool {
+        !matches!(self.extents[..], [Extent { offset: 0, start: 0, end: None, .. }])
+    }
+}
+
+impl FileMap {
+    /// So many offsets lie between two extents. That leaves room for 130 million in a stream.
+    pub const STRIDE: u64 = 1 << 36;
+
+    /// The map in which each stream is the file that has its name.
+    pub fn of_names(names: &[String]) -> Self {
+        let mut map = Self::default();
+        for name in names {
+            let file = Some(map.add_file(KnownFile { name: name.clone(), ..KnownFile::default() }));
+            let extent = Extent { offset: 0, file, start: 0, end: None, has_vanished: false };
+            map.streams.push(FileChain { name: name.clone(), extents: vec![extent] });
+        }
+        map
+    }
+
+    /// Gives `file` the next ID.
+    pub fn add_file(&mut self, file: KnownFile) -> FileId {
+        let id = FileId(self.file_count);
+        self.files.insert(id, file);
+        self.file_count += 1;
+        id
+    }
+
+    /// Whether it is anything else than the map of the `first_streams` files with which its store was made.
+    pub fn has_rotated(&self, first_streams: usize) -> bool {
+        self.streams.len() != first_streams || self.streams.iter().any(FileChain::has_rotated)
+    }
+
+    /// Each stream's number and files.
+    pub fn chains(&self) -> impl Iterator<Item = (StreamId, &FileChain)> {
+        (0..).map(StreamId).zip(&self.streams)
+    }
+
+    /// Whether a collector could have made this map. What passes is safe to compute with.
+    pub fn is_plausible(&self) -> bool {
+        let is_sound = |it: &Extent| {
+            [it.offset, it.start, it.end.unwrap_or(0)]
+                .iter()
+                .all(|&it| it <= i64::MAX as u64 - Self::STRIDE)
+                && it.file.map_or(it.end.is_some(), |id| self.files.contains_key(&id))
+        };
+        let mut samples = self.files.values().flat_map(|it| &it.samples);
+        samples.all(|it| it.bytes.end.checked_sub(it.bytes.start) <= Some(Sample::BYTES_MAX))
+            && self.streams.iter().all(|FileChain { extents, .. }| {
+                extents.iter().all(is_sound)
+                    && extents.is_sorted_by(|a, b| a.next_offset() == Some(b.offset))
+            })
+    }
+}
+
+impl Sample {
+    /// No sample has more bytes.
+    pub const BYTES_MAX: u64 = 4 << 10;
+}

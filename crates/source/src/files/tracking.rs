@@ -1,0 +1,362 @@
+//! Keeps one node's knowledge of the files in step with the folder and with the store.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use etg_core::{FileChain, FileId, FileMap, Sample, StreamPlan, Usage};
+use etg_span::Format;
+
+use super::content::{has_all, sample};
+use super::copies::CopyWatch;
+use super::listing::{Listing, Scope, changing};
+use super::locating::{Located, Locations, Search, Sightings};
+use super::naming::{Naming, rank_in};
+use super::revising::Revising;
+use super::view::View;
+use crate::source::{Change, SourceError};
+use crate::stream_file::tail;
+use crate::syncing::Synced;
+
+/// Where the [`FileMap`] is kept: the store.
+#[async_trait]
+pub trait Catalog: Send + Sync {
+    /// The newest map, unless its revision is `known` or lower.
+    async fn newest(&self, known: u64) -> Result<Option<FileMap>, SourceError>;
+
+    /// Stores `map`, unless its revision is taken.
+    async fn propose(&self, map: &FileMap) -> Result<(), SourceError>;
+
+    /// The streams in the newest plan, if there is one.
+    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError>;
+}
+
+/// What a store says of its files.
+#[derive(Clone, Default)]
+pub struct FileSet {
+    /// The streams with which it was made.
+    pub names: Vec<String>,
+    /// Which files are read.
+    pub naming: Naming,
+    /// How they are encoded.
+    pub format: Format,
+    /// Whether the reach is in time.
+    pub is_timed: bool,
+    /// Without this, each stream is the file that has its name.
+    pub catalog: Option<Arc<dyn Catalog>>,
+}
+
+impl FileSet {
+    /// The map before any rotation. A store that was made before any file matched has a stream with the pattern's name, and no file.
+    fn first_map(&self) -> FileMap {
+        match self.naming.pattern().filter(|&it| self.names == [it]) {
+            Some(name) => {
+                let streams = vec![FileChain { name: name.into(), extents: Vec::new() }];
+                FileMap { streams, ..FileMap::default() }
+            }
+            None => FileMap::of_names(&self.names),
+        }
+    }
+}
+
+/// Why the folder is looked at.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// To find the files of the stored map.
+    Read,
+    /// To follow rotations, and to store them.
+    Follow,
+    /// To see what a cluster would make of the folder, without storing that.
+    Preview,
+    /// To make this the folder whose rotations are followed. It fails unless the folder fits the store.
+    Adopt {
+        /// Whether the outcome is stored.
+        stores: bool,
+    },
+}
+
+pub struct Tracker {
+    folder: PathBuf,
+    set: FileSet,
+    follow: bool,
+    /// The streams' names that no listing of the folder would show, with their `.done` files.
+    named: Vec<String>,
+    /// The newest map that is known, which has revision 0 until one is stored.
+    stored: FileMap,
+    planned: Option<Vec<StreamPlan>>,
+    /// The last bytes that this node has seen of each open file.
+    seen: Sightings,
+    copies: CopyWatch,
+    /// What the last look has found.
+    last: Option<(Listing, Locations)>,
+    /// The revision, and its files that the last look has not found.
+    lost: (u64, BTreeSet<FileId>),
+}
+
+impl Tracker {
+    pub fn new(folder: &Path, set: FileSet, follow: bool) -> Self {
+        // The names come from the store, whose writers must not choose what else is read.
+        let is_within = |name: &&String| {
+            Path::new(name).components().all(|it| matches!(it, Component::Normal(_)))
+        };
+        let named = set
+            .names
+            .iter()
+            .filter(is_within)
+            .filter(|it| it.contains('/') || !set.naming.matches(it));
+        Self {
+            folder: folder.into(),
+            named: named.flat_map(|it| [it.clone(), format!("{it}.done")]).collect(),
+            stored: set.first_map(),
+            set,
+            follow,
+            planned: None,
+            seen: Sightings::new(),
+            copies: CopyWatch::default(),
+            last: None,
+            lost: Default::default(),
+        }
+    }
+
+    /// Looks at the folder once. It fails with [`changing`] if it must look again. The store is asked only if something has changed,
+    /// or if the map is `in_doubt`.
+    pub async fn look(
+        &mut self,
+        purpose: Purpose,
+        in_doubt: bool,
+    ) -> io::Result<Result<View, SourceError>> {
+        let mut listing = self.list()?;
+        let has_changed = self.last.as_ref().is_none_or(|it| !it.0.has_same_files(&listing));
+        if (has_changed || in_doubt) && self.set.catalog.is_some() {
+            if let Err(error) = self.fetch(purpose, self.planned.is_none()).await {
+                return Ok(Err(error));
+            }
+            listing = self.list()?;
+        }
+        let (mut view, mut is_revised) = match self.view(listing, purpose)? {
+            Ok(viewed) => viewed,
+            Err(error) => return Ok(Err(error)),
+        };
+        let stores = matches!(purpose, Purpose::Follow | Purpose::Adopt { stores: true });
+        if is_revised && stores {
+            if let Err(error) = self.fetch(purpose, true).await {
+                return Ok(Err(error));
+            }
+            (view, is_revised) = match self.view(self.list()?, purpose)? {
+                Ok(viewed) => viewed,
+                Err(error) => return Ok(Err(error)),
+            };
+        }
+        if is_revised && stores {
+            view.map.revision += 1;
+            match self.store(&view).await {
+                Ok(()) if self.stored == view.map => {}
+                Ok(()) => return Err(changing()),
+                Err(error) => return Ok(Err(error)),
+            }
+        }
+        if purpose == Purpose::Follow
+            && view.is_home
+            && self.set.is_timed
+            && !view.awaits_truncation
+        {
+            self.note_last_bytes(&view)?;
+        }
+        Ok(Ok(view))
+    }
+
+    fn list(&self) -> io::Result<Listing> {
+        // With a reach in time a copy may have any name. Otherwise other files are none of our business.
+        let inodes = self.stored.files.values().filter_map(|it| Some(it.inode?.number));
+        let inodes = (!self.set.is_timed || self.set.catalog.is_none()).then(|| inodes.collect());
+        Listing::of(&self.folder, &Scope { naming: &self.set.naming, named: &self.named, inodes })
+    }
+
+    async fn fetch(&mut self, purpose: Purpose, with_plan: bool) -> Result<(), SourceError> {
+        let Some(catalog) = &self.set.catalog else { return Ok(()) };
+        // The plan comes first, so that the map has all its offsets.
+        if with_plan {
+            self.planned = Some(match catalog.planned().await {
+                // The tools that deal with damaged plans must still find the files.
+                Err(_) if purpose != Purpose::Follow => Vec::new(),
+                planned => planned?,
+            });
+        }
+        if let Some(map) = catalog.newest(self.stored.revision).await? {
+            self.stored = map;
+        }
+        Ok(())
+    }
+
+    async fn store(&mut self, view: &View) -> Result<(), SourceError> {
+        let closed = view.found.files.iter().filter(|(id, _)| {
+            let usage = view.map.files[id].usage;
+            matches!(usage, Usage::ReadUntil(_))
+                && self.stored.files.get(id).is_none_or(|it| it.usage != usage)
+        });
+        let sync = async |it: &Located| {
+            Synced::default().up_to(&it.entry.path, it.entry.later_length).await
+        };
+        futures::future::join_all(Vec::from_iter(closed.map(|it| sync(it.1)))).await;
+        self.set
+            .catalog
+            .as_ref()
+            .expect("only a catalog's map is revised")
+            .propose(&view.map)
+            .await?;
+        self.fetch(Purpose::Follow, false).await
+    }
+
+    /// What `listing` means, and whether its map differs from the stored one.
+    fn view(
+        &mut self,
+        listing: Listing,
+        purpose: Purpose,
+    ) -> io::Result<Result<(View, bool), SourceError>> {
+        let FileSet { names, naming, format, is_timed, catalog } = &self.set;
+        let is_home = self.stored.revision > 0 && self.stored.folder_inode == listing.folder_inode;
+        let (has_rotated, planned) =
+            (self.stored.has_rotated(names.len()), self.planned.as_deref().unwrap_or_default());
+        let is_copy = !is_home && purpose == Purpose::Follow;
+        if is_copy && has_rotated {
+            return Ok(Err(Change::RotatedCopy.into()));
+        }
+        // A copy that is behind lacks samples, and is still the same file.
+        let is_by_name =
+            !is_home && !has_rotated && matches!(purpose, Purpose::Read | Purpose::Follow);
+        let by_name = is_by_name.then(|| self.set.first_map());
+        let map = by_name.as_ref().unwrap_or(&self.stored);
+        let sightings = if is_by_name { Sightings::new() } else { self.sightings(planned) };
+        let (nothing, may_lose_files) = (Locations::default(), is_home && *is_timed && self.follow);
+        let earlier = self.last.as_ref().map_or(&nothing, |it| &it.1);
+        let found =
+            Search { map, listing: &listing, sightings: &sightings, earlier, may_lose_files }
+                .run()?;
+        self.last = Some((listing.clone(), found.clone()));
+        // A file is lost only if two looks agree, as it may have been renamed or copied since the listing.
+        let lost = map
+            .files
+            .iter()
+            .filter(|(id, it)| it.usage == Usage::Open && !found.files.contains_key(id));
+        let lost = (map.revision, BTreeSet::from_iter(lost.map(|it| *it.0)));
+        if std::mem::replace(&mut self.lost, lost) != self.lost
+            && !self.lost.1.is_empty()
+            && is_home
+        {
+            return Err(changing());
+        }
+        let revises = match purpose {
+            Purpose::Read => false,
+            Purpose::Follow => is_home,
+            // Another folder that lacks some files is the wrong one, or has only a share of the streams.
+            Purpose::Preview => catalog.is_some() && (is_home || self.lost.1.is_empty()),
+            Purpose::Adopt { .. } => catalog.is_some(),
+        };
+        let mut next = Revising {
+            naming,
+            format: *format,
+            listing: &listing,
+            planned,
+            is_timed: *is_timed,
+            map: FileMap { folder_inode: listing.folder_inode, ..map.clone() },
+            found,
+            has_changed: revises && !is_home,
+            awaited: Vec::new(),
+            awaits_truncation: false,
+        };
+        let is_adopting = matches!(purpose, Purpose::Adopt { .. });
+        if is_adopting
+            && let Some(name) = missing_stream(&next, is_home && (self.follow || has_rotated))
+        {
+            return Ok(Err(Change::MissingFile(name).into()));
+        }
+        if revises {
+            next.note_known_files()?;
+            let followed = match is_timed {
+                true => next.follow_in_time(&mut self.copies).map(Ok)?,
+                false => next.follow_in_lines()?,
+            };
+            let followed = followed.and_then(|()| {
+                if is_adopting { check_fits(map, &next, self.follow) } else { Ok(()) }
+            });
+            if let (Err(change), false) = (followed, purpose == Purpose::Preview) {
+                return Ok(Err(change.into()));
+            }
+            if next.has_changed {
+                next.forget_gone_files();
+            }
+        }
+        let Revising { map, found, has_changed, awaited, awaits_truncation, .. } = next;
+        // While a copy is fresh, its original may have bytes that are about to be lost, of which no sample may be stored.
+        let is_revised = has_changed && !(awaits_truncation && is_home);
+        Ok(Ok((View { map, found, listing, is_home, awaited, awaits_truncation }, is_revised)))
+    }
+
+    /// What this node has seen of the open files, and what the `planned` cursors say of them.
+    fn sightings(&self, planned: &[StreamPlan]) -> Sightings {
+        let mut sightings = Sightings::new();
+        for (stream, chain) in self.stored.chains() {
+            let Some((extent, id)) = chain.open_extent() else { continue };
+            let cursor = planned.get(stream.index()).map(|it| it.indexed);
+            let at_cursor =
+                cursor.filter(|it| it.check != 0 && it.offset > extent.offset).map(|it| Sample {
+                    bytes: tail(extent.start, extent.byte_at(it.offset)),
+                    checksum: it.check,
+                });
+            let seen = self.seen.get(&id).into_iter().flatten().cloned();
+            sightings.insert(id, at_cursor.into_iter().chain(seen).collect());
+        }
+        sightings
+    }
+
+    fn note_last_bytes(&mut self, view: &View) -> io::Result<()> {
+        let mut earlier = std::mem::take(&mut self.seen);
+        for (extent, id) in view.map.streams.iter().filter_map(|it| it.open_extent()) {
+            let Some(Located { entry, is_intact }) = view.found.files.get(&id) else { continue };
+            let (bytes, mut seen) =
+                (tail(extent.start, entry.length), earlier.remove(&id).unwrap_or_default());
+            seen.retain(|_| *is_intact);
+            if !bytes.is_empty() && seen.first().is_none_or(|it| it.bytes != bytes) {
+                let (file, _) = entry.open()?;
+                // If the file was truncated just now, the earlier sample is the one that its copy has.
+                let last = sample(&file, bytes)?;
+                if has_all(&file, &seen)? && has_all(&file, &view.map.files[&id].samples)? {
+                    seen = last.map_or(seen, |it| vec![it]);
+                }
+            }
+            self.seen.insert(id, seen);
+        }
+        Ok(())
+    }
+}
+
+/// A stream whose file is not in the folder, and must be. With a reach in time it `may_be_gone` from its own folder.
+fn missing_stream(next: &Revising, may_be_gone: bool) -> Option<String> {
+    let missing = next.map.streams.iter().find(|chain| {
+        let Some((_, id)) = chain.open_extent() else { return false };
+        match next.found.files.get(&id) {
+            Some(Located { entry, .. }) => {
+                !next.is_timed && rank_in(&chain.name, &entry.name).is_none()
+            }
+            None => !(next.is_timed && may_be_gone),
+        }
+    });
+    missing.map(|it| it.name.clone())
+}
+
+/// Fails if a run has found a file that it may not take in. Only one that will `follow` the files takes in any.
+fn check_fits(before: &FileMap, next: &Revising, follow: bool) -> Result<(), Change> {
+    let empty = next.map.empty_names.difference(&before.empty_names).next();
+    let is_new = |(id, file): &(&FileId, &etg_core::KnownFile)| {
+        !follow
+            && !before.files.contains_key(id)
+            && matches!(file.usage, Usage::Open | Usage::ReadUntil(_))
+    };
+    match (empty, next.map.files.iter().find(is_new)) {
+        (Some(name), _) => Err(Change::NewFile(name.clone())),
+        (_, Some((_, file))) => Err(Change::Unfollowed(file.name.clone())),
+        _ => Ok(()),
+    }
+}
