@@ -41,6 +41,7 @@ mod roll_call;
 mod security;
 mod settings;
 mod topic;
+mod topics;
 mod unsnappy;
 mod unzstd;
 mod window;
@@ -51,6 +52,7 @@ pub use etg_source::Ending;
 pub use records::Delimiter;
 pub use settings::{Address, Properties};
 pub use topic::Topic;
+pub use topics::Clients;
 
 fn failure(reason: impl ToString) -> std::io::Error {
     std::io::Error::other(reason.to_string())

@@ -17,7 +17,7 @@ const FILE_VARIABLE: &str = "ETG_KAFKA_CONFIG";
 pub struct Address {
     /// Each as `host:port`.
     pub brokers: Vec<String>,
-    /// The topic's name.
+    /// The topic's name. In an address [of several](Self::of_topics), their sorted names, separated by commas.
     pub topic: String,
 }
 
@@ -32,12 +32,46 @@ impl FromStr for Address {
             let (host, port) = broker.rsplit_once(':').unwrap_or_default();
             !host.is_empty() && !host.contains('@') && port.parse::<u16>().is_ok()
         };
-        let is_legal = |byte: u8| byte.is_ascii_alphanumeric() || b"._-".contains(&byte);
-        if !brokers.split(',').all(is_broker) || topic.is_empty() || !topic.bytes().all(is_legal) {
+        if !brokers.split(',').all(is_broker) || !is_topic_name(topic) {
             return Err(FORM);
         }
         Ok(Self { brokers: brokers.split(',').map(Into::into).collect(), topic: topic.into() })
     }
+}
+
+impl Address {
+    /// Parses `kafka://BROKERS/TOPIC,TOPIC`. The order of the topics means nothing.
+    pub fn of_topics(text: &str) -> Result<Self, String> {
+        let split = text.strip_prefix("kafka://").and_then(|rest| rest.split_once('/'));
+        let Some((brokers, list)) = split.filter(|it| !it.1.is_empty()) else {
+            return Ok(text.parse()?);
+        };
+        let address: Self = format!("kafka://{brokers}/topic").parse()?;
+        let mut topics = Vec::from_iter(list.split(','));
+        topics.sort_unstable();
+        if topics[0].is_empty() {
+            Err(format!("the list of topics {list} has an empty name"))
+        } else if let Some(name) = topics.iter().find(|it| !is_topic_name(it)) {
+            Err(format!(
+                "{name:?} is no name of a topic, which has only letters, digits, '.', '_' and '-'; there are no patterns, so \
+                 list the topics as in kafka://HOST:PORT/a,b"
+            ))
+        } else if let Some(pair) = topics.windows(2).find(|it| it[0] == it[1]) {
+            Err(format!("topic {} is listed twice", pair[0]))
+        } else {
+            Ok(Self { topic: topics.join(","), ..address })
+        }
+    }
+
+    /// The name of each topic.
+    pub fn topics(&self) -> impl Iterator<Item = &str> {
+        self.topic.split(',')
+    }
+}
+
+fn is_topic_name(name: &str) -> bool {
+    !name.is_empty()
+        && name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
 }
 
 /// Whether a property is one of TLS or SASL.

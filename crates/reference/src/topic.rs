@@ -1,5 +1,6 @@
 //! A Kafka topic as streams, read with librdkafka, which the product's collectors do not use.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufRead, Read};
 use std::ops::Range;
 use std::time::Duration;
@@ -33,13 +34,25 @@ impl Expected {
         offsets: &[Range<u64>],
         rules: &Rules,
     ) -> Result<Self> {
-        let open = |partition: usize| {
-            let offsets = offsets[partition].clone();
+        let partitions = (0..).map(|partition| (topic, partition)).zip(offsets.iter().cloned());
+        Self::from_partitions(input, config, &Vec::from_iter(partitions), rules)
+    }
+
+    /// Reads the committed records at some offsets of `partitions`, each of which is given by its topic and its number.
+    pub fn from_partitions(
+        input: Input,
+        config: &ClientConfig,
+        partitions: &[((&str, u32), Range<u64>)],
+        rules: &Rules,
+    ) -> Result<Self> {
+        let open = |stream: usize| {
+            let ((topic, partition), offsets) = partitions[stream].clone();
             let consumer = consumer(config, topic, partition as i32, offsets.start)?;
             Ok(Partition { consumer, input, offsets, framed: Vec::new(), taken_bytes: 0 })
         };
-        Self::build(input, offsets.len(), open, rules)
-            .with_context(|| format!("cannot read topic {topic}"))
+        let topics = BTreeSet::from_iter(partitions.iter().map(|it| it.0.0));
+        Self::build(input, partitions.len(), open, rules)
+            .with_context(|| format!("cannot read topic {}", Vec::from_iter(topics).join(",")))
     }
 }
 

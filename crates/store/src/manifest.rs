@@ -2,7 +2,7 @@
 
 use etg_core::{Plan, Settings, Version};
 use etg_span::{Format, Rules, Secret};
-use etg_stream::{BootTime, Offset, Position, StreamId};
+use etg_stream::{BootTime, Offset, Partitions, Position, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::settings_origin::SettingsOrigin;
@@ -56,10 +56,13 @@ pub struct Manifest {
 /// A topic as it was when a store was made from it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicOrigin {
-    /// The topic's name.
+    /// The topic's name, or the sorted names of several, separated by commas.
     pub name: String,
-    /// Kafka's ID of the topic, which tells it from a later topic of the same name.
+    /// Kafka's ID of the topic, which tells it from a later topic of the same name. Several are separated by commas.
     pub id: String,
+    /// Which partition each stream is.
+    #[serde(default, skip_serializing_if = "Partitions::is_of_one_topic")]
+    pub partitions: Partitions,
     /// The first offset that is read of each partition. Partitions that are added later start at 0.
     pub start_offsets: Vec<Offset>,
     /// The position at each of those offsets, unless all are 0. A reach in lines compares positions across partitions, so one that
@@ -73,6 +76,20 @@ pub struct TopicOrigin {
     /// Whether that goes for any indented JSON. In a store that began without this, its first line must be a lone `{`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub joins_any_json: bool,
+}
+
+impl TopicOrigin {
+    /// The name of the topic that `stream` is in, and its partition there.
+    pub fn partition_of(&self, stream: StreamId) -> (&str, u32) {
+        let (topic, partition) = self.partitions.of(stream);
+        (self.name.split(',').nth(topic).unwrap_or_default(), partition)
+    }
+
+    /// What to call `stream`.
+    pub fn stream_name(&self, stream: StreamId) -> String {
+        let (topic, partition) = self.partition_of(stream);
+        format!("{topic}-{partition}")
+    }
 }
 
 /// Which log of requests a store was made from.
@@ -179,7 +196,7 @@ impl Manifest {
     /// What to call a stream, also one that was added since the store was made.
     pub fn stream_name(&self, stream: StreamId) -> String {
         let added = || match &self.topic {
-            Some(topic) => format!("{}-{}", topic.name, stream.0),
+            Some(topic) => topic.stream_name(stream),
             None if self.log.is_some() => LogOrigin::stream_name(stream.0),
             None => format!("{}#{}", self.pattern.as_deref().unwrap_or("*.log"), stream.0),
         };

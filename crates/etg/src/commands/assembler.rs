@@ -94,7 +94,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         .with_threads(threads.count > 1);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
     let client = match &args.streams {
-        Some(Source::Topic(address)) => Some(args.kafka.client(address)?),
+        Some(Source::Topic(address)) => Some(args.kafka.clients(address, &manifest)?),
         _ => None,
     };
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use etg_core::Gaps;
-use etg_kafka::{Client, Edge};
+use etg_kafka::{Clients, Edge};
 use etg_log::{Log, LogSource};
 use etg_reference::{Expected, Flaw, Report, Rules};
 use etg_source::{Change, Ending, Filled, Inventory, More, RecordFile, SourceError, open_one};
@@ -224,9 +224,12 @@ async fn read_streams(
         Some(Source::Topic(address)) => {
             let properties = args.streams.config.properties()?.for_librdkafka()?;
             let config = properties.with_brokers(address).collect();
-            let client = args.streams.config.client(address)?;
+            let client = args.streams.config.clients(address, manifest)?;
             let (offsets, is_trimmed) = offsets(store, manifest, is_finished, client).await?;
-            let expected = Expected::from_topic(input, &config, &address.topic, &offsets, rules)?;
+            let origin = manifest.topic.clone().unwrap_or_default();
+            let partitions = (0..).map(|it| origin.partition_of(StreamId(it))).zip(offsets);
+            let expected =
+                Expected::from_partitions(input, &config, &Vec::from_iter(partitions), rules)?;
             let firsts = Vec::from_iter(manifest.first_positions().iter().map(|it| it.0));
             (expected.with_first_positions(&firsts), is_trimmed)
         }
@@ -335,7 +338,7 @@ async fn offsets(
     store: &Store,
     manifest: &Manifest,
     is_finished: bool,
-    client: Client,
+    client: Clients,
 ) -> Result<(Vec<Range<u64>>, bool)> {
     let ends: Vec<_> = match store.latest_plan().await?.filter(|_| is_finished) {
         Some(last) => last.streams.iter().map(|stream| stream.indexed.offset).collect(),

@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use etg_assembler::Assembler;
-use etg_kafka::Client;
+use etg_kafka::Clients;
 use etg_planner::StreamProgress;
 use etg_source::{Source, SourceError, check_cursor};
 use etg_status::Monitor;
@@ -25,7 +25,7 @@ pub const GROUP_DEFAULT: &str = "etg";
 
 /// Keeps the offsets of `group` and of `GROUP-needed` up to date, while `assembler` is the leader.
 /// Nothing reads them back, so a failure here holds nothing up.
-pub async fn publish(assembler: &Assembler, client: Option<&Client>, group: &str) -> Infallible {
+pub async fn publish(assembler: &Assembler, client: Option<&Clients>, group: &str) -> Infallible {
     let Some(client) = client else { return std::future::pending().await };
     let (needed_group, mut was_failing) = (format!("{group}-needed"), false);
     loop {
@@ -57,7 +57,7 @@ pub async fn publish(assembler: &Assembler, client: Option<&Client>, group: &str
 /// cannot notice the loss, and the topic's configuration is the only sign of it.
 pub async fn watch_compaction(
     assembler: &Assembler,
-    client: Option<&Client>,
+    client: Option<&Clients>,
     monitor: &Monitor,
 ) -> Infallible {
     let Some(client) = client else { return std::future::pending().await };

@@ -239,16 +239,18 @@ impl Search {
     }
 
     async fn give_up_records(&self, address: &Address) -> Result<bool> {
-        let client = self.args.streams.config.client(address)?;
+        let client = self.args.streams.config.clients(address, &self.manifest)?;
         let unreadable = || format!("cannot read {address}");
-        let id = client.describe().await.with_context(unreadable)?.id;
+        let id = client.describe().await.with_context(unreadable)?.0;
         if self.manifest.topic.as_ref().is_none_or(|topic| topic.id != id) {
             bail!("topic {} was replaced, which is no gap; start a new store", address.topic);
         }
         let oldest = client.offsets(Edge::Start).await.with_context(unreadable)?;
         let deleted = (0..).map(StreamId).zip(oldest.into_iter().map(|oldest| 0..oldest));
-        let describe = |partition: StreamId, Range { start, end }| {
-            format!("partition {} has lost offsets {start} to {}", partition.0, end - 1)
+        let describe = |stream: StreamId, Range { start, end }| {
+            let topics = self.manifest.topic.as_ref().filter(|it| !it.partitions.is_of_one_topic());
+            let partition = topics.map_or(stream.0.to_string(), |it| it.stream_name(stream));
+            format!("partition {partition} has lost offsets {start} to {}", end - 1)
         };
         let Some(gap) = self.propose_gap(deleted.collect(), describe).await? else {
             return Ok(false);

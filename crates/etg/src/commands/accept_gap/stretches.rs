@@ -125,7 +125,8 @@ impl Search {
                 }
             }
             (Some(Source::Topic(address)), None) => {
-                let oldest = args.streams.config.client(address)?.offsets(Edge::Start).await;
+                let oldest =
+                    args.streams.config.clients(address, manifest)?.offsets(Edge::Start).await;
                 let oldest = oldest.with_context(|| format!("cannot read {address}"))?;
                 lost.extend((0..).map(StreamId).zip(oldest.into_iter().map(|it| 0..it)));
             }

@@ -156,7 +156,9 @@ async fn starts(
     manifest: &Manifest,
 ) -> Result<Vec<Offset>> {
     Ok(match &flags.source {
-        Some(Source::Topic(address)) => flags.config.client(address)?.offsets(Edge::Start).await?,
+        Some(Source::Topic(address)) => {
+            flags.config.clients(address, manifest)?.offsets(Edge::Start).await?
+        }
         _ if manifest.log.is_some() => {
             let extents = flags.open_log(store, manifest).await?.extents().await?;
             extents.iter().map(|extent| extent.start).collect()

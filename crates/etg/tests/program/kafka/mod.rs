@@ -13,6 +13,7 @@ mod released;
 mod requests;
 mod retention;
 mod security;
+mod topics;
 mod transactions;
 
 use std::fs;
