@@ -970,3 +970,13 @@ plant in3-seeds-miss-a-queue the_queue_of_a_shipped_collector \
 file=senders/src/faults.rs
 plant in1-a-new-process-ends-a-failure loses_no_span_in_a_crash_loop \
     'earlier.relapsed_until.max(Some(until))' 'None'
+
+suite=rotation
+file=source/src/files/revising.rs
+plant a-file-is-closed-within-a-line each_line_of_a_renamed_file \
+    '!ends_whole(&file, from..end, self.format)?' 'false'
+plant a-truncation-awaits-no-copy each_line_that_a_truncation \
+    'self.awaits_truncation = true' '()'
+file=source/src/files/naming.rs
+plant generations-count-upwards positions_run_on \
+    'Reverse(it)' 'Reverse(GENERATIONS_MAX - it)'

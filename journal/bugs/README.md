@@ -521,7 +521,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 |  | [The index briefly counts traces that it has dropped](tallies-of-dropped-segments.md) | fixed |
 | US2 and US13 | [Valid lines hid an error in silence](us2-lines-that-hide-an-error.md) | a limit |
 | US4 | [A second `etg up` takes the first one's monitoring with it](us4-second-run-takes-the-lists.md) | fixed |
-| US5 | [An empty further file keeps `etg up` from resuming](us5-empty-further-file.md) | open |
+| US5 | [An empty further file keeps `etg up` from resuming](us5-empty-further-file.md) | fixed |
 | US6 | [`follow = true` in the configuration file makes `etg cat` wait for ever](us6-follow-in-the-file.md) | fixed |
 | US8 | [A host that is ahead is left out of the groups](us8-clock-ahead.md) | fixed |
 | US9 | [With Node's SDK, refused connections lose their peer and cause](us9-node-connections.md) | fixed |

@@ -30,11 +30,12 @@ use tokio::time::{Instant, sleep};
 
 pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
 pub use self::inventory::{Holding, Inventory};
+use self::listing::Entry;
 use self::locating::Located;
 pub use self::naming::Naming;
 use self::reader::FileReader;
 pub use self::tracking::{Catalog, FileSet};
-use self::tracking::{Purpose, Tracker};
+use self::tracking::{LookError, Purpose, Tracker};
 use self::view::View;
 use crate::fixed_reader::FixedReader;
 use crate::source::{Change, Ending, Ends, FileEnd, Reader, Readers, Source, SourceError};
@@ -133,12 +134,16 @@ impl Files {
         let mut tracker = self.tracker.lock().await;
         let mut looked = tracker.look(purpose, in_doubt).await;
         for _ in 1..LOOKS_MAX {
-            if !looked.as_ref().is_err_and(|it| it.kind() == io::ErrorKind::Interrupted) {
+            if !matches!(&looked, Err(LookError::Folder(it)) if it.kind() == io::ErrorKind::Interrupted)
+            {
                 break;
             }
             looked = tracker.look(purpose, in_doubt).await;
         }
-        let view = Arc::new(looked??);
+        let view = Arc::new(looked.map_err(|error| match error {
+            LookError::Folder(error) => error.into(),
+            LookError::Source(error) => error,
+        })?);
         // Blocks are made only under a map that is stored.
         if purpose != Purpose::Preview && !view.awaits_truncation {
             *self.view.lock().unwrap() = Some(view.clone());
@@ -173,18 +178,18 @@ impl Files {
 
     /// For each stream, whether it has ended. One whose name has left the folder cannot get a `.done` file, and ends with the last of the others.
     fn finality(&self, view: &View) -> Vec<bool> {
+        let naming = &self.set.naming;
         let has_ended = |chain: &FileChain| {
             let entry = view.open_file(chain).map(|it| &it.entry);
-            let is_done =
-                |name: &str| self.set.naming.pattern().is_none() && view.listing.is_done(name);
+            let is_done = |name: &str| naming.pattern().is_none() && view.listing.is_done(name);
             let is_done = is_done(&chain.name)
                 || self.set.is_timed && entry.is_some_and(|it| is_done(&it.name));
-            let is_abandoned = view.is_home
-                && self.set.is_timed
-                && !view.listing.entries.contains_key(&chain.name)
-                && entry.is_none_or(|it| {
-                    it.idle_time() >= revising::IDLE_MIN && !self.set.naming.matches(&it.name)
-                });
+            let is_quiet =
+                |it: &Entry| it.idle_time() >= revising::IDLE_MIN && !naming.matches(&it.name);
+            let has_left =
+                !view.listing.entries.contains_key(&chain.name) && entry.is_none_or(is_quiet);
+            let is_abandoned =
+                view.is_home && self.set.is_timed && (has_left || !naming.matches(&chain.name));
             (is_done || !is_abandoned).then_some(is_done || !self.follow)
         };
         let ended = Vec::from_iter(view.map.streams.iter().map(has_ended));
@@ -293,6 +298,15 @@ impl Files {
         if is_empty && !view.found.files.contains_key(&id) && (may_truncate || extent.end.is_some())
         {
             return nothing();
+        }
+        // No end is reported of a file without samples, so this map is outdated.
+        if may_truncate
+            && self.ending.is_some()
+            && !is_empty
+            && extent.end.is_none()
+            && view.map.files[&id].samples.is_empty()
+        {
+            return Err(SourceError::BeyondEnd);
         }
         let (file, length) = view.open(stream, from.offset)?;
         let is_intact = view.found.files[&id].is_intact;

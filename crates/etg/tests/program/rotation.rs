@@ -107,7 +107,7 @@ fn with_a_reach_in_lines_positions_run_on_through_rotations_also_while_no_cluste
     up.succeeds();
     let report = Expected::from_memory(&all, &Rules::default()).check(&world.cat()[..]).unwrap();
     assert!(report.is_right() && marked(&world).is_empty(), "{report}");
-    assert_eq!(world.json("status")["streams"][1]["positions"], 12 * 11);
+    assert_eq!(world.json("status")["streams"][1]["position"], 12 * 11);
 }
 
 #[test]

@@ -65,7 +65,9 @@ impl Inventory {
 
     /// Whether the file of `holding` must stay, if its stream is `needed_from` there on. So must one that may still be written to.
     pub fn is_needed(&self, holding: &Holding, needed_from: Offset, is_timed: bool) -> bool {
-        let is_open = holding.extent.end.is_none();
+        // A cluster has yet to see a file end that is closed only here.
+        let is_open = holding.extent.end.is_none()
+            || holding.extent.file.is_some_and(|it| self.0.stored_open.contains(&it));
         let is_live = holding.name() == self.map().streams[holding.stream.index()].name;
         needed_from < holding.extent.offset_of(holding.bytes().end)
             || is_open && (is_live || !is_timed)

@@ -46,6 +46,8 @@ pub struct Search<'a> {
     pub sightings: &'a Sightings,
     /// A file that is unchanged since this earlier search is not read again.
     pub earlier: &'a Locations,
+    /// Whether the inodes in the map are of this folder.
+    pub is_home: bool,
     /// Whether a file may be truncated or deleted. Otherwise the file in its place is taken for it, and cursors show the change.
     pub may_lose_files: bool,
 }
@@ -139,6 +141,17 @@ impl Search<'_> {
                 ));
             }
         }
+        // A file that has gone before it had a byte is followed by the next one that was written under its name.
+        let successor = chain.filter(|_| samples.is_empty()).and_then(|chain| {
+            let born = file.inode.and_then(|it| it.born_nanos).filter(|_| self.is_home);
+            let is_later =
+                |it: &&Entry| it.name == file.name || born.is_some() && it.inode.born_nanos >= born;
+            let ranked = unclaimed
+                .values()
+                .filter(is_later)
+                .filter_map(|it| Some((rank_in(&chain.name, &it.name)?, it)));
+            Some(ranked.min_by_key(|it| it.0)?.1)
+        });
         Ok(match (same, unclaimed.get(&file.name)) {
             (Some(_), _)
                 if damage == Some(Damage::OtherBytes)
@@ -147,7 +160,7 @@ impl Search<'_> {
                 (None, true)
             }
             (Some(entry), _) => (damaged(entry), false),
-            (None, Some(entry)) if samples.is_empty() && chain.is_some() => {
+            (None, _) if let Some(entry) = successor => {
                 (Some(Located { entry: entry.clone(), is_intact: true }), false)
             }
             (None, Some(entry))

@@ -25,6 +25,9 @@ use crate::stream_file::tail;
 /// A file that has not been written to for this long may give its stream to another.
 pub const IDLE_MIN: Duration = Duration::from_secs(5);
 
+/// A file is sampled anew whenever it grows, until its first sample has so many bytes.
+const SAMPLE_BYTES_MIN: u64 = 128;
+
 /// A revision in the making.
 pub struct Revising<'a> {
     pub naming: &'a Naming,
@@ -63,10 +66,21 @@ impl<'a> Revising<'a> {
             let has_moved = file.inode.replace(entry.inode) != Some(entry.inode);
             let (usage, samples) = (file.usage, file.samples.clone());
             self.has_changed |= has_moved;
-            let is_outdated = samples.is_empty() && entry.length > 0
-                || !is_intact && !has_all(&entry.open()?.0, &samples)?;
-            if usage == Usage::Open && is_outdated {
-                self.take_samples(id, &entry.open()?.0, entry.length)?;
+            let sampled = samples.first().map_or(0, |it| it.bytes.end - it.bytes.start);
+            let start = samples.first().map_or(0, |it| it.bytes.start);
+            // Files often begin alike, so a sample of a few bytes would not show a truncation.
+            let is_short = sampled < Sample::BYTES_MAX
+                && (self.is_timed || sampled == 0)
+                && entry.length
+                    > start + if sampled < SAMPLE_BYTES_MIN { sampled } else { 4 * sampled };
+            if usage == Usage::Open && (is_short || !is_intact) {
+                let (file, _) = entry.open()?;
+                if is_intact || !has_all(&file, &samples)? {
+                    self.take_samples(id, &file, entry.length)?;
+                }
+                if is_intact && !has_all(&file, &samples)? {
+                    return Err(changing());
+                }
             }
         }
         Ok(())
@@ -265,8 +279,14 @@ impl<'a> Revising<'a> {
     fn place(&mut self, newcomer: Newcomer) -> io::Result<()> {
         let Newcomer { mut family, rank, entry, known } = newcomer;
         let streams = 0..self.map.streams.len();
-        let is_written = |it: usize| self.open_entry(it).is_some_and(|it| it.name == family);
-        let is_original_written = rank != Rank::Live && streams.clone().any(is_written);
+        // A rotated file that is younger than the one under the stream's name is none of its earlier generations.
+        let is_older_and_live = |current: &Entry| {
+            let births = current.inode.born_nanos.zip(entry.inode.born_nanos);
+            current.name == family
+                && births.map_or(matches!(rank, Rank::Numbered(_)), |(current, new)| current < new)
+        };
+        let is_original_written = rank != Rank::Live
+            && streams.clone().filter_map(|it| self.open_entry(it)).any(is_older_and_live);
         let matches = self.naming.matches(&entry.name);
         if is_original_written && matches && !entry.name.starts_with(&family) {
             // It is a file of its own whose name only looks rotated, such as `node-2.log` beside `node.log`.

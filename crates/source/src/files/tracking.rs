@@ -77,6 +77,16 @@ pub enum Purpose {
     },
 }
 
+/// Why a look has failed.
+#[derive(Debug, thiserror::Error)]
+pub enum LookError {
+    /// If this is [`changing`], a further look may succeed.
+    #[error(transparent)]
+    Folder(#[from] io::Error),
+    #[error(transparent)]
+    Source(#[from] SourceError),
+}
+
 pub struct Tracker {
     folder: PathBuf,
     set: FileSet,
@@ -122,39 +132,24 @@ impl Tracker {
 
     /// Looks at the folder once. It fails with [`changing`] if it must look again. The store is asked only if something has changed,
     /// or if the map is `in_doubt`.
-    pub async fn look(
-        &mut self,
-        purpose: Purpose,
-        in_doubt: bool,
-    ) -> io::Result<Result<View, SourceError>> {
+    pub async fn look(&mut self, purpose: Purpose, in_doubt: bool) -> Result<View, LookError> {
         let mut listing = self.list()?;
         let has_changed = self.last.as_ref().is_none_or(|it| !it.0.has_same_files(&listing));
         if (has_changed || in_doubt) && self.set.catalog.is_some() {
-            if let Err(error) = self.fetch(purpose, self.planned.is_none()).await {
-                return Ok(Err(error));
-            }
+            self.fetch(purpose, self.planned.is_none()).await?;
             listing = self.list()?;
         }
-        let (mut view, mut is_revised) = match self.view(listing, purpose)? {
-            Ok(viewed) => viewed,
-            Err(error) => return Ok(Err(error)),
-        };
+        let (mut view, mut is_revised) = self.view(listing, purpose)?;
         let stores = matches!(purpose, Purpose::Follow | Purpose::Adopt { stores: true });
         if is_revised && stores {
-            if let Err(error) = self.fetch(purpose, true).await {
-                return Ok(Err(error));
-            }
-            (view, is_revised) = match self.view(self.list()?, purpose)? {
-                Ok(viewed) => viewed,
-                Err(error) => return Ok(Err(error)),
-            };
+            self.fetch(purpose, true).await?;
+            (view, is_revised) = self.view(self.list()?, purpose)?;
         }
         if is_revised && stores {
             view.map.revision += 1;
-            match self.store(&view).await {
-                Ok(()) if self.stored == view.map => {}
-                Ok(()) => return Err(changing()),
-                Err(error) => return Ok(Err(error)),
+            self.store(&view).await?;
+            if self.stored != view.map {
+                return Err(changing().into());
             }
         }
         if purpose == Purpose::Follow
@@ -164,7 +159,7 @@ impl Tracker {
         {
             self.note_last_bytes(&view)?;
         }
-        Ok(Ok(view))
+        Ok(view)
     }
 
     fn list(&self) -> io::Result<Listing> {
@@ -209,30 +204,29 @@ impl Tracker {
         self.fetch(Purpose::Follow, false).await
     }
 
-    /// What `listing` means, and whether its map differs from the stored one.
-    fn view(
+    /// Finds the files in `listing`, and returns them with their map.
+    fn locate(
         &mut self,
-        listing: Listing,
+        listing: &Listing,
         purpose: Purpose,
-    ) -> io::Result<Result<(View, bool), SourceError>> {
-        let FileSet { names, naming, format, is_timed, catalog } = &self.set;
-        let is_home = self.stored.revision > 0 && self.stored.folder_inode == listing.folder_inode;
-        let (has_rotated, planned) =
-            (self.stored.has_rotated(names.len()), self.planned.as_deref().unwrap_or_default());
-        let is_copy = !is_home && purpose == Purpose::Follow;
-        if is_copy && has_rotated {
-            return Ok(Err(Change::RotatedCopy.into()));
+        is_home: bool,
+    ) -> Result<(FileMap, Locations), LookError> {
+        let has_rotated = self.stored.has_rotated(self.set.names.len());
+        if !is_home && has_rotated && purpose == Purpose::Follow {
+            return Err(SourceError::from(Change::RotatedCopy).into());
         }
         // A copy that is behind lacks samples, and is still the same file.
         let is_by_name =
             !is_home && !has_rotated && matches!(purpose, Purpose::Read | Purpose::Follow);
-        let by_name = is_by_name.then(|| self.set.first_map());
-        let map = by_name.as_ref().unwrap_or(&self.stored);
-        let sightings = if is_by_name { Sightings::new() } else { self.sightings(planned) };
-        let (nothing, may_lose_files) = (Locations::default(), is_home && *is_timed && self.follow);
+        let (map, sightings) = match is_by_name {
+            true => (self.set.first_map(), Sightings::new()),
+            false => (self.stored.clone(), self.sightings()),
+        };
+        let (nothing, may_lose_files) =
+            (Locations::default(), is_home && self.set.is_timed && self.follow);
         let earlier = self.last.as_ref().map_or(&nothing, |it| &it.1);
         let found =
-            Search { map, listing: &listing, sightings: &sightings, earlier, may_lose_files }
+            Search { map: &map, listing, sightings: &sightings, earlier, is_home, may_lose_files }
                 .run()?;
         self.last = Some((listing.clone(), found.clone()));
         // A file is lost only if two looks agree, as it may have been renamed or copied since the listing.
@@ -245,8 +239,16 @@ impl Tracker {
             && !self.lost.1.is_empty()
             && is_home
         {
-            return Err(changing());
+            return Err(changing().into());
         }
+        Ok((map, found))
+    }
+
+    /// What `listing` means, and whether its map differs from the stored one.
+    fn view(&mut self, listing: Listing, purpose: Purpose) -> Result<(View, bool), LookError> {
+        let is_home = self.stored.revision > 0 && self.stored.folder_inode == listing.folder_inode;
+        let (map, found) = self.locate(&listing, purpose, is_home)?;
+        let FileSet { names, naming, format, is_timed, catalog } = &self.set;
         let revises = match purpose {
             Purpose::Read => false,
             Purpose::Follow => is_home,
@@ -258,19 +260,18 @@ impl Tracker {
             naming,
             format: *format,
             listing: &listing,
-            planned,
+            planned: self.planned.as_deref().unwrap_or_default(),
             is_timed: *is_timed,
-            map: FileMap { folder_inode: listing.folder_inode, ..map.clone() },
+            map: FileMap { folder_inode: listing.folder_inode, ..map },
             found,
             has_changed: revises && !is_home,
             awaited: Vec::new(),
             awaits_truncation: false,
         };
         let is_adopting = matches!(purpose, Purpose::Adopt { .. });
-        if is_adopting
-            && let Some(name) = missing_stream(&next, is_home && (self.follow || has_rotated))
-        {
-            return Ok(Err(Change::MissingFile(name).into()));
+        let may_be_gone = is_home && (self.follow || self.stored.has_rotated(names.len()));
+        if is_adopting && let Some(name) = missing_stream(&next, may_be_gone) {
+            return Err(SourceError::from(Change::MissingFile(name)).into());
         }
         if revises {
             next.note_known_files()?;
@@ -278,11 +279,11 @@ impl Tracker {
                 true => next.follow_in_time(&mut self.copies).map(Ok)?,
                 false => next.follow_in_lines()?,
             };
-            let followed = followed.and_then(|()| {
-                if is_adopting { check_fits(map, &next, self.follow) } else { Ok(()) }
-            });
-            if let (Err(change), false) = (followed, purpose == Purpose::Preview) {
-                return Ok(Err(change.into()));
+            if purpose != Purpose::Preview {
+                followed.map_err(SourceError::from)?;
+            }
+            if is_adopting {
+                check_fits(&self.stored, &next, self.follow).map_err(SourceError::from)?;
             }
             if next.has_changed {
                 next.forget_gone_files();
@@ -291,12 +292,18 @@ impl Tracker {
         let Revising { map, found, has_changed, awaited, awaits_truncation, .. } = next;
         // While a copy is fresh, its original may have bytes that are about to be lost, of which no sample may be stored.
         let is_revised = has_changed && !(awaits_truncation && is_home);
-        Ok(Ok((View { map, found, listing, is_home, awaited, awaits_truncation }, is_revised)))
+        let stored_open =
+            self.stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1)).collect();
+        Ok((
+            View { map, found, listing, is_home, stored_open, awaited, awaits_truncation },
+            is_revised,
+        ))
     }
 
-    /// What this node has seen of the open files, and what the `planned` cursors say of them.
-    fn sightings(&self, planned: &[StreamPlan]) -> Sightings {
-        let mut sightings = Sightings::new();
+    /// What this node has seen of the open files, and what the cursors of the newest plan say of them.
+    fn sightings(&self) -> Sightings {
+        let (mut sightings, planned) =
+            (Sightings::new(), self.planned.as_deref().unwrap_or_default());
         for (stream, chain) in self.stored.chains() {
             let Some((extent, id)) = chain.open_extent() else { continue };
             let cursor = planned.get(stream.index()).map(|it| it.indexed);

@@ -1,5 +1,6 @@
 //! What one look at the folder has found.
 
+use std::collections::BTreeSet;
 use std::io;
 
 use etg_core::{FileChain, FileId, FileMap};
@@ -18,6 +19,8 @@ pub struct View {
     pub listing: Listing,
     /// Whether this is the folder whose rotations the map follows, and not a copy.
     pub is_home: bool,
+    /// The files that are open in the stored map, from which `map` may differ.
+    pub stored_open: BTreeSet<FileId>,
     /// The files that have no extent yet, but may get one.
     pub awaited: Vec<String>,
     /// Whether one of those is a fresh copy of an open file. `map` is then not stored, and no end may be reported.
