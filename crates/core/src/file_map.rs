@@ -65,7 +65,7 @@ pub struct Extent {
     pub start: u64,
     /// The byte of the file at which it ends, unless it is open.
     pub end: Option<u64>,
-    /// The file was gone when the extent was closed. `end` is then only how far it is known to have been read.
+    /// The file was gone when the extent was closed. `end` is then only how far it is known to have reached, and a block that no plan had yet may end later.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_vanished: bool,
 }
@@ -112,7 +112,7 @@ pub enum Usage {
     ReadUntil(u64),
     /// It has repeated the first so many bytes of another file, and is not read unless it grows.
     CopyOf(u64),
-    /// It is never read, or no more of it is. It was rotated before the store was made, or it has vanished.
+    /// It is never read, as it was rotated before the store was made.
     Ignored,
 }
 

@@ -125,6 +125,11 @@ impl Files {
         self.look(Purpose::Preview, true).await.map(Inventory)
     }
 
+    /// The files as far as a cluster has recorded them.
+    pub async fn stored_inventory(&self) -> Result<Inventory, SourceError> {
+        self.look(Purpose::Read, true).await.map(Inventory)
+    }
+
     /// Whether none of the streams will grow again.
     pub async fn have_ended(&self) -> Result<bool, SourceError> {
         Ok(self.finality(&*self.look(Purpose::Read, false).await?).iter().all(|&it| it))
@@ -374,12 +379,7 @@ impl Source for Files {
         let Some(next) = extent.next_offset().filter(|&it| it <= until.offset) else {
             return Ok(None);
         };
-        let length = view
-            .open(stream, from.offset)
-            .ok()
-            .filter(|_| extent.has_vanished)
-            .map_or(0, |it| it.1);
-        let end = (next - FileMap::STRIDE).max(extent.offset_of(length)).max(from.offset);
+        let end = (next - FileMap::STRIDE).max(from.offset);
         Ok(Some(FileEnd { end, next, is_truncation: extent.file.is_none() }))
     }
 

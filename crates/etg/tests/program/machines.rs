@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::harness::{Process, Traffic, World, wait_for};
+use crate::harness::{Process, Traffic, World, padding, span, wait_for};
 
 /// A loopback address of its own for each cluster, so that ports can be fixed.
 struct Site {
@@ -163,6 +163,29 @@ fn collectors_are_asked_only_for_the_streams_that_their_machine_has() {
     });
     let assembler = site.etg(&format!("assembler --listen {}:7500", site.host));
     site.assert_completes(machines.into_iter().chain([assembler]));
+}
+
+#[test]
+fn the_rotation_of_copies_on_several_machines_halts_the_work() {
+    let site = Site::new(1);
+    site.configure("'{host}:{7400..7401}'", "");
+    site.etg("init").succeeds();
+    fs::create_dir(site.world.path("copy")).unwrap();
+    let files = [site.world.stream(0), site.world.path("copy/s00.log")];
+    let write = |trace| {
+        files
+            .iter()
+            .for_each(|it| fs::write(it, span(trace, 1, "op", "error=1") + &padding(200)).unwrap())
+    };
+    write("a");
+    let _collectors =
+        [site.node("collector", 7400, ""), site.node("collector", 7401, "--streams copy")];
+    let mut assemblers = site.assemblers();
+    site.world.await_traces(&mut assemblers[0], 1);
+    files.iter().for_each(|it| fs::rename(it, it.with_extension("log.1")).unwrap());
+    write("b");
+    let halt = assemblers[0].fails();
+    assert!(halt.contains("copies on several machines"), "{halt}");
 }
 
 #[test]

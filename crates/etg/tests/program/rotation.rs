@@ -260,6 +260,22 @@ fn a_file_that_vanishes_while_it_is_needed_is_a_gap() {
 }
 
 #[test]
+fn a_file_that_is_put_back_is_read_on() {
+    let (world, flags) = (World::new(2), "--collectors 2 --reach-time 300ms");
+    let mut up = world.up_live(flags);
+    world.append(0, failing(1));
+    world.await_traces(&mut up, 1);
+    fs::rename(world.stream(0), world.path("away")).unwrap();
+    world.await_status("the loss", |it| it["streams"][0]["position"] == 2);
+    world.kill_everything();
+    fs::rename(world.path("away"), world.stream(0)).unwrap();
+    world.append(0, failing(2));
+    world.end_streams();
+    world.up_live(flags).succeeds();
+    assert_has_once(&world, 1..=2);
+}
+
+#[test]
 fn a_followed_pattern_takes_in_new_files_in_few_streams_and_ends_only_by_its_stop_file() {
     let world = World::new(0);
     let command = format!("up --streams streams/*.txt --store store --run-dir run {IN_TIME}");

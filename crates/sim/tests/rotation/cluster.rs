@@ -40,6 +40,7 @@ impl Catalog for World {
         assert!(map.is_plausible(), "{map:?}");
         let stored = &mut self.after_a_while().1;
         if stored.as_ref().map_or(0, |it| it.revision) + 1 == map.revision {
+            println!("stored {map:?}");
             *stored = Some(map.clone());
         }
         Ok(())
@@ -131,7 +132,12 @@ impl Cluster {
         self.writers(Writers::act);
         let (collector, stream) =
             (self.random.usize(..COLLECTORS), self.random.usize(..self.streams.len()));
-        match self.random.u8(..20) {
+        let step = self.random.u8(..20);
+        println!(
+            "step {step} of collector {collector} and stream {stream}, at {:?}",
+            self.streams[stream].cursor
+        );
+        match step {
             0..5 => self.cut(collector).await,
             5..12 => self.index(collector, stream).await,
             12..15 => self.store_plan(),
@@ -243,6 +249,7 @@ impl Cluster {
             if !self.writers(|it| {
                 it.has_stragglers() || it.names().iter().any(|it| it == holding.name())
             }) {
+                println!("{} is deleted", holding.name());
                 _ = std::fs::remove_file(holding.path());
             }
         }

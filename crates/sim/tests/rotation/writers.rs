@@ -168,6 +168,7 @@ impl Writers {
     }
 
     fn truncate(&mut self, writer: usize) {
+        println!("{} is truncated", self.writers[writer].name);
         self.writers[writer].file.set_len(0).unwrap();
         self.writers[writer].is_copied = false;
     }
@@ -195,6 +196,7 @@ impl Writers {
                 numbered(1)
             }
         };
+        println!("{rotation:?} of {} at {} bytes", writer.name, path.metadata().unwrap().len());
         if rotation == Rotation::CopyTruncate {
             fs::copy(&path, rotated).unwrap();
             (writer.is_copied, self.truncations) = (true, self.truncations + 1);

@@ -14,7 +14,7 @@ use crate::source::{Change, SourceError};
 use crate::stream_file::StreamFile;
 use crate::tears::RecordFile;
 
-/// The files as a cluster would find them now, with those that none has seen yet.
+/// The files of a store, and where they are now.
 #[derive(Debug)]
 pub struct Inventory(pub(super) Arc<View>);
 
@@ -41,8 +41,7 @@ impl Holding<'_> {
 
     /// The extent's bytes in the file.
     pub fn bytes(&self) -> Range<u64> {
-        let end = self.extent.end.filter(|_| !self.extent.has_vanished);
-        self.extent.start..end.unwrap_or(self.entry.later_length)
+        self.extent.start..self.extent.end.unwrap_or(self.entry.later_length)
     }
 }
 

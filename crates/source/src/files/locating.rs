@@ -3,6 +3,7 @@
 //! A file is first looked for by its inode, which tells apart files that are empty or begin alike. Its samples must still be
 //! there. If they are not, or if no file has that inode, then a file that has all the samples is a copy, and takes its place.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
@@ -10,7 +11,7 @@ use etg_core::{FileId, FileMap, KnownFile, Sample, Usage};
 
 use super::content::{has_all, hole_bytes};
 use super::listing::{Entry, Listing};
-use super::naming::{is_stream, rank_in};
+use super::naming::{is_stream, rank_in, rotated_from};
 
 /// Where the known files are.
 #[derive(Clone, Debug, Default)]
@@ -118,16 +119,23 @@ impl Search<'_> {
         let damage = same.map(|it| damage(it, &samples)).transpose()?;
         let chain =
             self.map.streams.iter().find(|it| it.open_extent().is_some_and(|it| it.1 == id));
+        let is_rotation =
+            |it: &Entry| chain.is_some_and(|chain| rank_in(&chain.name, &it.name).is_some());
+        let is_of_stream = |it: &Entry| {
+            is_stream(self.map, &it.name)
+                || chain.is_some() && rotated_from(&it.name, |it| is_stream(self.map, it)).is_some()
+        };
         let mut candidates = Vec::from_iter(unclaimed.values().filter(|it| {
-            // A backup beside a file whose start was freed does not make that a truncation.
-            let is_rotation =
-                || chain.is_some_and(|chain| rank_in(&chain.name, &it.name).is_some());
+            // The files of other streams may begin alike. A backup beside a file whose start was freed makes no truncation.
+            let is_own_copy = is_rotation(it) && !is_stream(self.map, &it.name);
             Some(*it) != same
-                && (damage != Some(Damage::Hole) || is_rotation())
-                && (it.name == file.name || !is_stream(self.map, &it.name))
+                && (it.name == file.name
+                    || is_own_copy
+                    || !is_of_stream(it) && damage != Some(Damage::Hole))
                 && samples.iter().all(|sample| sample.bytes.end <= it.later_length)
         }));
-        candidates.sort_by_key(|it| (it.name != file.name, std::cmp::Reverse(it.later_length)));
+        candidates
+            .sort_by_key(|it| (it.name != file.name, !is_rotation(it), Reverse(it.later_length)));
         for entry in candidates.into_iter().filter(|_| !samples.is_empty()) {
             let is_copy = match entry.open() {
                 // Other programs' files need not be readable.

@@ -236,11 +236,15 @@ impl<'a> Revising<'a> {
     fn family_of<'n>(&self, name: &'n str) -> Option<(String, Rank<'n>)> {
         let is_stream = |name: &str| is_stream(&self.map, name);
         match self.naming.matches(name) {
-            true => rotated_from(name, is_stream)
+            true => rotated_from(name, |it| is_stream(it) || self.is_listed(it))
                 .filter(|_| !is_stream(name))
                 .or(Some((name.into(), Rank::Live))),
             false => rotated_from(name, |it| self.naming.matches(it)),
         }
+    }
+
+    fn is_listed(&self, name: &str) -> bool {
+        self.naming.matches(name) && self.listing.entries.contains_key(name)
     }
 
     fn is_live(&self, name: &str) -> bool {
@@ -266,7 +270,8 @@ impl<'a> Revising<'a> {
                 planned.map_or(0, |it| it.needed_from.offset).max(extent.offset) < known_end;
             let last = self.map.streams[stream].extents.last_mut().expect("one is open");
             (last.end, last.has_vanished) = (Some(extent.byte_at(known_end)), true);
-            self.file_mut(id).usage = Usage::Ignored;
+            // If the file is put back, the rest of it is read.
+            self.file_mut(id).usage = Usage::ReadUntil(extent.byte_at(known_end));
             self.has_changed = true;
         }
         if may_have_lost {

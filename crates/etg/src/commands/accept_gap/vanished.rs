@@ -12,11 +12,9 @@ impl Search {
         let Some(files) = self.files()?.filter(|_| manifest.may_gain_streams()) else {
             return Ok(false);
         };
-        // A gap must name offsets that the store has. If that fails, the folder is not the store's own, and has lost nothing.
-        if files.adopt(!self.args.dry_run).await.is_err() {
-            return Ok(false);
-        }
-        let (inventory, oldest) = (files.inventory().await?, self.oldest_unfinished().await?);
+        // A gap must name offsets that the store has. A file that no cluster has missed yet may only be away for now.
+        let Ok(inventory) = files.stored_inventory().await else { return Ok(false) };
+        let oldest = self.oldest_unfinished().await?;
         let oldest = match oldest {
             Some(oldest) => Some(oldest),
             None => store.latest_plan().await?,
