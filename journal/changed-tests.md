@@ -1175,3 +1175,7 @@ An independent check, which wrote none of them, read each of these against its e
 
 Two unit tests follow new signatures, and demand what they did: `query/src/follow/tests.rs` reads the sampled traces' surge from a list with one for each tenant, and the test of provisional groups in `diagnosis` passes the tenant `none`.
 Every OTLP seed of the simulator now has a tenant attribute, so its parts have further notes. No checker was eased.
+
+## A further file
+
+`unusable_input::a_new_file_halts_the_work_once_it_has_something_in_it` had a reach in time, with which such a file is now read. It demands the same under a reach in lines, and `rotation::each_line_is_read_once_whatever_its_file_is_called_also_while_no_cluster_runs` demands the new behaviour.

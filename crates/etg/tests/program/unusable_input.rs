@@ -127,9 +127,9 @@ fn a_line_that_is_torn_within_its_start_time_marks_the_traces_near_it() {
 }
 
 #[test]
-fn a_new_file_halts_the_work_once_it_has_something_in_it() {
+fn with_a_reach_in_lines_a_new_file_halts_the_work_once_it_has_something_in_it() {
     let (world, line) = (World::new(1), "a|1|1|0|9|svc|op|h|error=1\n");
-    let mut up = world.up_live("--collectors 2 --reach-time 200ms");
+    let mut up = world.up_live("--collectors 2 --reach 0");
     fs::write(world.path("streams/new.log"), "").unwrap();
     fs::write(world.path("streams/new.txt"), line).unwrap();
     world.append(0, line);
