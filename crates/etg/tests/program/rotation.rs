@@ -112,7 +112,8 @@ fn with_a_reach_in_lines_positions_run_on_through_rotations_also_while_no_cluste
 
 #[test]
 fn with_a_reach_in_lines_a_truncation_a_new_stream_and_a_rotated_file_that_grows_halt_the_work() {
-    let changes: [(&str, fn(&World)); 3] = [
+    type Change = fn(&World);
+    let changes: [(&str, Change); 3] = [
         ("s00.log.1", |world| copy_and_truncate(world, "s00.log", "s00.log.1")),
         ("s00-2.log", |world| append(world, "s00-2.log", failing(2))),
         ("s00.log.1", |world| {
