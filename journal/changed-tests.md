@@ -1179,3 +1179,5 @@ Every OTLP seed of the simulator now has a tenant attribute, so its parts have f
 ## A further file
 
 `unusable_input::a_new_file_halts_the_work_once_it_has_something_in_it` had a reach in time, with which such a file is now read. It demands the same under a reach in lines, and `rotation::each_line_is_read_once_whatever_its_file_is_called_also_while_no_cluster_runs` demands the new behaviour.
+
+The outside check S54 truncated and replaced a followed file under a reach in time, where that is now a rotation. It demands the same under a reach in lines. `rotation::a_file_that_vanishes_while_it_is_needed_is_a_gap` demands the halt under a reach in time.

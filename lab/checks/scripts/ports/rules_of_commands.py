@@ -90,7 +90,7 @@ for number in (signal.SIGINT, signal.SIGTERM):
     expect("S52", f"what is left after {number.name}", (ended(process) is None, [it for it in listed if is_alive(it["pid"])]), (False, []))
 
 for how, text in (("truncated", line(0x100)), ("replaced", "".join(map(line, range(0x200, 0x300))))):
-    folder, process = start(how, *FOLLOW)
+    folder, process = start(how, *FOLLOW[:5], "--reach", "0", *FOLLOW[7:])
     append(folder, "".join(map(line, range(0x100, 0x110))))
     until(lambda: time.sleep(0.5) or len(printed(folder)) == 16, 60) or give_up("no trace came out")
     (folder / "new").write_text(text)

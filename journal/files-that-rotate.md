@@ -1,0 +1,53 @@
+# Files that rotate, patterns and several topics
+
+**The problem.** Any rotation halted the cluster for good, and so did a further file. With logrotate's `create`, an independent check got 28 of 110 failing traces. A file had to be called `*.log`, which the Collector's `traces.json` is not.
+
+A part is a function of plans and streams, so an offset must mean the same bytes to every node, for ever. But names move, inodes are used again, and up to four collectors look at the folder in turn.
+
+## Where the files are recorded
+
+| Option | Judgement, on paper |
+|---|---|
+| Each file is a stream | A plan lists every stream, about 400 bytes each. A hundred rotations of 16 files make 1,600, and a reach in lines needs positions to run on |
+| The plans list each stream's files | The planner must then hear of files, and every call to a collector must carry them. A rewind would change what an offset means, by which span metrics go |
+| **A map in the store, which collectors revise by create-if-absent** | Chosen. Planner, plans and protocol stay as they are, and so do the stores of earlier releases |
+
+A stream is a chain of ranges of files. Offsets jump by 2³⁶ between two, so a collector with an outdated map finds its file too short, and cannot read a renamed file's later bytes for those of its successor. Without the jump, each read would have to ask the store.
+
+No end may be reported beyond the place at which another collector closes the file. So each look lists the folder twice. It reports the lengths of the first listing, and only if the second shows no reason to close. Whoever closes measures the file after it has seen its reason.
+
+## Knowing a file
+
+The first design went by the first bytes alone, as the Collector's `filelog` receiver does. That cannot tell empty files apart, nor files with the same header, and two identical lines are two spans. So the inode and its time of birth come first, and samples of the start and of the last bytes seen find a copy, and show a truncation.
+
+A renamed file may grow at any time, so no wait says that it is over. With a reach in time it is closed at once, at the end of a line, and whatever it gains later is a new range in an idle stream. Streams thus stay few, and no timeout decides what is read.
+With a reach in lines such growth has no positions, and halts the work.
+
+## `copytruncate`
+
+logrotate syncs the copy before it truncates. Lines that are written meanwhile are lost. If a cut had seen them, their block could not be read again, and the cluster would halt at a rotation that is meant to work.
+So no end is reported while a fresh copy of an open file is in the folder. To report the copy's length instead would claim that a cut covers lines which it does not.
+
+The truncation becomes an empty line of its own, whose block marks the traces within a reach. A skipped record marks those within a lookback, which would mark every trace if files rotate every few minutes.
+
+## What the simulation found
+
+`crates/sim/tests/rotation` runs the real source and reader against writers that act between any two calls and during each request to the store. It is apart from the simulation of the cluster, whose checkers take offsets for bytes.
+
+| Finding | Fix |
+|---|---|
+| A file that was empty when it was recorded was deleted, and a later generation was taken for it. Four lines were lost | Its successor is the oldest later file. `etg positions` names a file until a cluster has closed it |
+| A sample of half a record fitted every file, so one stream took the copy of another | Short samples are taken anew as a file grows, and no stream's rotated file is another's copy |
+| An old generation that turned up beside its successor got a stream of its own name, which no `.done` file ended | Births tell a generation from `node-2.log` beside `node.log` |
+
+Two existing tests found that `etg accept-gap` had recorded the loss of a file that was only away for a moment. It now goes by the stored map, and a file that is put back is read on.
+
+## Several topics
+
+Streams are numbered, and a topic may gain partitions. To interleave all partitions would give topics of 100 and 2 partitions 98 empty streams, and to record each new one would need a second map. So the first partitions come topic by topic, and only later ones are interleaved.
+
+## Left as it is
+
+- Rotation in copies on several machines halts. They would have to agree on where each file has ended.
+- `etg accept-gap` gives up a freed start only in a file that has never rotated.
+- The map is written whole at each rotation, about 250 bytes for each file that is kept.
