@@ -559,7 +559,7 @@ plant 54-deleted-error-is-no-error show_does_not_call \
 
 file=etg/src/commands/show/in_streams.rs
 plant 54-topic-is-searched-from-zero show_searches_what \
-    'flags.config.client(address)?.offsets(Edge::Start).await?' 'Vec::new()'
+    'flags.config.clients(address, manifest)?.offsets(Edge::Start).await?' 'Vec::new()'
 
 file=etg/src/commands/cat/mod.rs
 plant 56-tree-ignores-late-records cat_calls_no_trace_complete \
