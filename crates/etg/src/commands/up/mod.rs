@@ -117,6 +117,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     budgets.inspect(Budgets::warn_if_exceeded);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    args.init.is_finite = !args.end.follows(&args.init.settings()?);
     let (store, manifest) = open_store(&args, wants_receiver, assembler_memory).await?;
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());
     let run = Run { store: &store, location, manifest: &manifest, source, end: &args.end };
@@ -154,7 +155,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     match outcome? {
         Outcome::Done => {
             // No node looks at the streams once all have ended, so check once more that none has grown since.
-            if args.end.follow && !manifest.has_record_offsets() {
+            if args.end.follow && !manifest.has_record_offsets() && manifest.pattern.is_none() {
                 init::run(&args.init).await?;
             }
             _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
@@ -181,7 +182,6 @@ async fn open_store(
             args.run_dir.display()
         )
     })?;
-    args.init.is_finite = !args.end.follows(&args.init.settings()?);
     let (store, manifest) = init::run(&args.init).await?;
     spare_memory(
         assembler_memory,
