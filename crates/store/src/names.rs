@@ -21,7 +21,7 @@ pub(crate) const METRICS: &str = "metrics";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 pub(crate) const SAMPLED_LOW_WATERMARKS: &str = "sampled-low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 22] = [
+pub(crate) const OWN_NAMES: [&str; 23] = [
     MANIFEST,
     INDEX,
     LOW_WATERMARKS,
