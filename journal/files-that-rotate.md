@@ -38,9 +38,15 @@ The truncation becomes an empty line of its own, whose block marks the traces wi
 |---|---|
 | A file that was empty when it was recorded was deleted, and a later generation was taken for it. Four lines were lost | Its successor is the oldest later file. `etg positions` names a file until a cluster has closed it |
 | A sample of half a record fitted every file, so one stream took the copy of another | Short samples are taken anew as a file grows, and no stream's rotated file is another's copy |
+| A truncated file was renamed, and the new one under its name began alike and was taken for its copy | The copy of a truncated file never has that file's name |
 | An old generation that turned up beside its successor got a stream of its own name, which no `.done` file ended | Births tell a generation from `node-2.log` beside `node.log` |
 
 Two existing tests found that `etg accept-gap` had recorded the loss of a file that was only away for a moment. It now goes by the stored map, and a file that is put back is read on.
+
+## Cost
+
+`etg up` with 4 collectors read 3.2M lines in 16 files, five times with each development build in turn, on a busy machine. Less the CPU time of a run on nearly empty files, that took 0.69 s before and 0.66 s after with a reach in lines, and 1.32 and 1.34 s with `--follow` and a reach in time.
+A rotation costs about five requests to the store.
 
 ## Several topics
 

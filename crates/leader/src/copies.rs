@@ -77,7 +77,7 @@ impl Driver<'_> {
         };
         let rotated = found.iter().filter(|_| !manifest.has_record_offsets()).find(is_in_new_file);
         if let Some(&(stream, _)) = rotated
-            && !self.collectors.ends_of_copies(&[stream]).await.0.is_empty()
+            && !self.collectors().ends_of_copies(&[stream]).await.0.is_empty()
             && let Ok(Some(map)) = store.file_map(0).await
             && map.has_rotated(manifest.streams.len())
         {

@@ -129,7 +129,7 @@ impl Search<'_> {
             // The files of other streams may begin alike. A backup beside a file whose start was freed makes no truncation.
             let is_own_copy = is_rotation(it) && !is_stream(self.map, &it.name);
             Some(*it) != same
-                && (it.name == file.name
+                && (it.name == file.name && same.is_none()
                     || is_own_copy
                     || !is_of_stream(it) && damage != Some(Damage::Hole))
                 && samples.iter().all(|sample| sample.bytes.end <= it.later_length)
