@@ -115,4 +115,5 @@ unmarked and say(
     cluster.etg("show", unmarked[-1])[1].decode()[:700],
 )
 dropped and give_up("the Collector gave up")
-verdict(bool(unmarked if option("or_marked", 0) else partial), f"{len(partial)} of {len(sent)} traces are partial, {len(unmarked)} of them without a mark")
+wrong = unmarked if option("or_marked", 0) else partial
+verdict(bool(wrong), f"{len(partial)} of {len(sent)} traces are partial, {len(unmarked)} of them without a mark")
