@@ -1077,3 +1077,10 @@ plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
 file=leader/src/leadership.rs
 plant new-member-takes-the-lead the_machines_that_began \
     'team.rank(it.0.node) < rank' 'false'
+# Tenants.
+file=table/src/routing.rs plant late-records-have-no-tenant late_records_keep_the_tenant \
+    'notes.tenant.clone()' 'Tenant::default()'
+file=assembler/src/table/examining.rs plant failure-changes-the-tenant a_sampled_trace_keeps_its_tenant \
+    'was_sampled && plan.version >= Version::V15' 'false'
+file=assembler/src/table/exporting.rs plant tenants-share-one-limit a_flood_in_one_tenant \
+    'plan.settings.tenant_attribute.is_some()' 'false'

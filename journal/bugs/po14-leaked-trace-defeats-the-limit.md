@@ -24,3 +24,11 @@ The test is `leaks_that_exceed_the_limit_only_together_are_held_to_it_…`.
 Letting a new bucket begin as full as the one that it replaces, as Space-Saving does, was dropped on paper. In a storm it would refuse the first late record of ordinary traces. The test is `many_leaks_share_one_head_start`.
 
 **What remains.** Each leak may be ahead by 30 spans, however many there are. Beyond 512 in one shard, some may pass.
+
+**If a sampled trace fails after it has lost late records so**, its error trace is exported without those spans, as they count as sent. An independent check found that by reading.
+The test that is expected to fail is `an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace`. These fixes were weighed on paper:
+
+| Option | What it lacks |
+|---|---|
+| Treat the sampled trace as never exported | The backend gets its other spans twice. And the limit then judges the error trace anew, and may leave out the error itself |
+| Remember with each late span whether it was exported | It is exact. But an error trace that continues a sampled one is never refused, so all that a leak was denied would pass at once |

@@ -275,6 +275,26 @@ fn a_trace_that_keeps_growing_is_held_to_the_limit_and_others_get_their_late_rec
     assert!((3_001..=9_001).contains(&leaked) && other == 301, "{leaked} and {other}");
 }
 
+/// The limit has left out late records of a sampled trace, which then fails.
+#[test]
+fn an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace() {
+    let (world, receiver) = (world_with_policies(), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml --export-limit 20"));
+    for (round, ids) in [1..2, 2..5_000, 5_000..5_010].into_iter().enumerate() {
+        send(&world, &[spans(1..2, ids.clone(), "wanted", OK)]);
+        let flags = if round == 0 { "--class sampled" } else { "--class sampled --late" };
+        let last = format!("{:016x}", ids.end - 1);
+        up.runs_until("the output", || stored(&world, flags).values().any(|it| it.contains(&last)));
+    }
+    send(&world, &[spans(1..2, [5_010], "wanted", ERROR)]);
+    world.end_streams();
+    up.succeeds();
+    otlp::export(&world, &receiver, "grpc", "").succeeds();
+    let [stored, sent] = [stored(&world, ""), receiver.taken()].map(|it| it[&trace_id(1)].len());
+    assert_eq!(stored, 5_010);
+    assert_eq!(sent, stored, "the backend lacks spans of the error trace");
+}
+
 #[test]
 fn the_limit_needs_no_policies_and_holds_for_lines_too() {
     let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
