@@ -173,7 +173,7 @@ plant 45-bad-sector-passes a_segment_that_cannot_be_read \
 
 file=export/src/otlp/mod.rs
 plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_invalid fails_two_requests_in_three' \
-    'backlog.insert(it.stretch().postponed(failures))' 'drop(it)'
+    'backlog.insert(it.postponed(failures))' '_ = it'
 
 file=etg/src/commands/up/supervisor.rs
 plant 05-run-ends-before-its-exporter a_run_that_ends_succeeds_only_once \
