@@ -31,4 +31,4 @@ export function showTenants(select, tenants) {
  * @param {string | undefined} tenant
  */
 export const tenantBadge = (tenant) =>
-  Boolean(tenant) && known.length > 1 && !parameters().tenant && [h('span.badge.policy.tenant', { title: `Tenant: ${tenant}` }, tenant), ' '];
+  Boolean(tenant) && known.length > 1 && !parameters().tenant && [h('span.badge.tenant', { title: `Tenant: ${tenant}` }, tenant), ' '];
