@@ -40,6 +40,15 @@ Demand is averaged over 10 s, which is two of the SDKs' batches.
 
 A store cannot know that a healthy half has failed elsewhere. A protocol between stores was left for later. The recipe uses only exporters, and ends because a store drops the spans that it already has.
 
+Two stores with default settings got 90 s of traffic on an overloaded machine. All 693 error traces were whole and unmarked in both backends, within 24 s and without a duplicate.
+With client spans that had no status code, 110 of 650 were marked instead, and 78 had duplicates. Such a call has no exit, so `--silent-peer` was not consulted, and the peer's late spans were learned as work that it hands over.
+A call to a silent peer now awaits no follow-up. The test is `a_call_to_a_silent_peer_that_tells_no_outcome_awaits_no_follow_up`.
+
+## Measurements
+
+- Three Jaegers got the errors, the sampled traces and one team's traces, while one of them was paused for 50 s, and a receiver, collectors, assemblers and each exporter were killed. Each had exactly its traces of 1,900, with their late spans, of which there were 584. The kills repeated 39 traces in all.
+- 100,000 error traces of five spans took 3.9 s of CPU before, 4.0 s without tenants and 4.3 s with three. Those are medians of three runs of a development build on a busy machine.
+
 ## Tests
 
 - `program`: `export::routing`, `export::regions`, `export::forwarding` and `query::tenants`.

@@ -26,6 +26,20 @@ fn a_call_or_a_message_without_a_peer_goes_by_its_service_and_name() {
     }
 }
 
+/// Nothing shows that such a call has reached its peer. If the peer's span came late, it would pass for work that was handed over.
+#[test]
+fn a_call_to_a_silent_peer_that_tells_no_outcome_awaits_no_follow_up() {
+    let call = with(&[NEW_GET, ("server.address", text("stock"))], span(1, 0, Client));
+    let call = SpanFacts { duration: Duration::from_millis(10), ..call };
+    let examined = |silent_peers: &[String], verdicts: &Verdicts| {
+        examine(vec![call.outline(Service::default(), silent_peers)], |_| false, verdicts)
+    };
+    let guessed = examined(&[], &Verdicts::NONE).guessed_lacks;
+    let verdicts = guessed.iter().map(|it| (it.signature, Verdict::Usual)).collect();
+    assert_eq!(examined(&[], &verdicts).open_ends.len(), 1);
+    assert_eq!(examined(&["stock".into()], &verdicts).open_ends, []);
+}
+
 #[test]
 fn a_parent_that_a_filter_drops_is_excused_for_one_name_of_child() {
     let child = |name| [named(name, span(2, 1, Internal))];
