@@ -1181,3 +1181,7 @@ Every OTLP seed of the simulator now has a tenant attribute, so its parts have f
 `unusable_input::a_new_file_halts_the_work_once_it_has_something_in_it` had a reach in time, with which such a file is now read. It demands the same under a reach in lines, and `rotation::each_line_is_read_once_whatever_its_file_is_called_also_while_no_cluster_runs` demands the new behaviour.
 
 The outside check S54 truncated and replaced a followed file under a reach in time, where that is now a rotation. It demands the same under a reach in lines. `rotation::a_file_that_vanishes_while_it_is_needed_is_a_gap` demands the halt under a reach in time.
+## The chart without lists of nodes
+
+`render` in `deploy.rs` demanded that `etg check` count the collectors and the assemblers in the chart's configuration. That has no lists any more. It now demands the same numbers of the StatefulSets, and that each pod advertises its address. `each_exporter_has_its_own_route_…` also expects the two flags by which added pods divide an export.
+The unit tests of exporters' shares have moved to `team.rs` unchanged, and the planted bugs in `leadership.rs`, `accept_gap` and `up` follow their code.

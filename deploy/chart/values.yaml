@@ -84,6 +84,9 @@ collectors:
   cpu: 50m
   scratchMi: 256
   maxUnavailable: 25%
+  # As for receivers.
+  autoscaling:
+    enabled: false
   settings: {}
 # Traces are kept for ever, unless `settings` here has `retain: 7d` or `retain-size: 100GB`. `standby: true` shortens takeovers.
 assemblers:
@@ -92,6 +95,8 @@ assemblers:
   cpu: 100m
   scratchMi: 1024
   maxUnavailable: 1
+  autoscaling:
+    enabled: false
   settings: {}
 
 # The page and Jaeger's API, at the Service RELEASE-query. Several replicas divide the indexing.
@@ -130,6 +135,7 @@ query:
 exporters: {}
 exporterPods:
   # The pods of each exporter divide its traces in `shares`. That is a power of two, at least `replicas`, and can never be lowered.
+  # With 1, an OTLP exporter raises it by itself, up to 8, when `kubectl scale` adds pods.
   replicas: 1
   shares: 1
   memoryMi: 448

@@ -101,6 +101,7 @@ class Backend:
 
     def __init__(self) -> None:
         arrivals: dict[str, float] = {}
+        self.repeats, backend = 0, self
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
@@ -108,6 +109,7 @@ class Backend:
                 body = gzip.decompress(body) if self.headers["Content-Encoding"] == "gzip" else body
                 # A span's own ID is its field 2, of 8 bytes.
                 for span_id in re.findall(b"\x12\x08(" + SPAN_ID_PREFIX + b".{6})", body, re.DOTALL):
+                    backend.repeats += span_id.hex() in arrivals
                     arrivals.setdefault(span_id.hex(), time.monotonic())
                 self.send_response(200)
                 self.send_header("Content-Type", "application/x-protobuf")

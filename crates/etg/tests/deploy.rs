@@ -26,12 +26,12 @@ fn check_offline(config: &Path) -> String {
 }
 
 fn render_and_check(values_yaml: &str) -> String {
-    render(Path::new(&format!("{DEPLOY}/chart")), values_yaml, "2 collectors and 2 assemblers")
+    render(Path::new(&format!("{DEPLOY}/chart")), values_yaml, [2, 2])
 }
 
-/// Renders `chart` with `values_yaml`, checks the manifests and that the configuration in them has
-/// these `nodes`, and returns the manifests.
-fn render(chart: &Path, values_yaml: &str, nodes: &str) -> String {
+/// Renders `chart` with `values_yaml`, checks the manifests, the configuration in them, and that they have
+/// so many collectors and assemblers as `nodes` says, and returns the manifests.
+fn render(chart: &Path, values_yaml: &str, nodes: [usize; 2]) -> String {
     let folder = tempfile::tempdir().unwrap();
     let [values, manifests, config] =
         ["v.yaml", "m.yaml", "etg.toml"].map(|n| folder.path().join(n));
@@ -53,7 +53,15 @@ fn render(chart: &Path, values_yaml: &str, nodes: &str) -> String {
         let policies: String = serde_json::from_str(quoted).unwrap();
         fs::write(folder.path().join("policies.yaml"), policies).unwrap();
     }
-    assert!(check_offline(&config).contains(nodes));
+    assert!(check_offline(&config).contains("each needs --advertise"));
+    for (role, replicas) in ["collector", "assembler"].into_iter().zip(nodes) {
+        let set = object(&rendered, "StatefulSet", &format!("sale-{role}"));
+        assert!(set.contains(&format!("replicas: {replicas}\n")), "{set}");
+        assert!(
+            set.contains(&format!("args: [{role}, --advertise, $(POD_IP)]"))
+                && set.contains("status.podIP")
+        );
+    }
     rendered
 }
 
@@ -89,11 +97,18 @@ exporters:
         let line = pod.lines().find_map(|it| it.trim().strip_prefix("args: "));
         serde_json::from_str(line.unwrap()).unwrap()
     };
-    assert_eq!(arguments("errors")[4..], ["--class", "error"]);
+    assert_eq!(arguments("errors")[4..], ["--class", "error", "--shares-max=8", "--heartbeat=2s"]);
     let condition = r#"resource.attributes["team"] == "pay, $x""#;
     assert_eq!(
         arguments("payments")[4..],
-        ["--where", condition, "--tenant-header", "X-Scope-OrgID"]
+        [
+            "--where",
+            condition,
+            "--tenant-header",
+            "X-Scope-OrgID",
+            "--shares-max=8",
+            "--heartbeat=2s"
+        ]
     );
     assert!(rendered.contains(r#"tenant-attribute = "team""#));
 }
@@ -241,12 +256,26 @@ fn span_metrics_are_served_whenever_they_are_counted() {
 }
 
 #[test]
+fn every_role_can_be_scaled_from_outside() {
+    let roles = ["receiver", "collector", "assembler"];
+    let scaled = roles.map(|role| format!("--set={role}s.autoscaling.enabled=true"));
+    let mut helm = helm().unwrap();
+    helm.args(["template", "sale", "--set=store=s3://a/b,exporters.j={otlp,--to,http://j:1}"]);
+    let rendered = run(helm.args(scaled).arg(format!("{DEPLOY}/chart"))).unwrap();
+    for name in roles.map(|role| format!("sale-{role}")) {
+        assert!(object(&rendered, "HorizontalPodAutoscaler", &name).contains("minReplicas: 2"));
+        assert!(!object(&rendered, "StatefulSet", &name).contains("replicas:"));
+    }
+    assert!(object(&rendered, "Deployment", "sale-export-j").contains("--shares-max=8"));
+    assert!(object(&rendered, "Service", "sale-receiver-pods").contains("clusterIP: None"));
+}
+
+#[test]
 fn each_preset_is_valid() {
     let chart = Path::new(DEPLOY).join("chart");
     for (preset, collectors, assemblers) in [("100k", 3, 3), ("2m", 12, 9), ("12m", 24, 18)] {
         let values = fs::read_to_string(chart.join(format!("presets/{preset}.yaml"))).unwrap();
-        let nodes = format!("{collectors} collectors and {assemblers} assemblers");
-        render(&chart, &(values + "store: s3://a/b"), &nodes);
+        render(&chart, &(values + "store: s3://a/b"), [collectors, assemblers]);
     }
 }
 
@@ -258,7 +287,7 @@ fn the_templates_work_with_the_defaults_of_the_first_release() {
     run(Command::new("cp").arg("-rL").arg(Path::new(DEPLOY).join("chart")).arg(&chart)).unwrap();
     fs::write(chart.join("values.yaml"), include_str!("deploy-data/released-values.yaml")).unwrap();
     for values in [VALUES, "store: s3://a/b"] {
-        let rendered = render(&chart, values, "64 collectors and 4 assemblers");
+        let rendered = render(&chart, values, [64, 4]);
         assert!(rendered.contains("secretName: etg-tls,") && !rendered.contains("kind: Secret"));
     }
 }

@@ -9,7 +9,7 @@
 {{- end }}
 {{- end }}
 
-{{/* The keys at the top of the file, but for the lists of nodes. A change in them restarts every pod. */}}
+{{/* The keys at the top of the file. A change in them restarts every pod. */}}
 {{- define "etg.commonKeys" -}}
 {{- $own := dict "store" (required "set store to s3://BUCKET/PREFIX" .Values.store) "tls" "/etc/etg/tls" "probes" "0.0.0.0:8889" }}
 {{- with .Values.streams }}{{ $_ := set $own "streams" . }}{{ end }}
@@ -49,8 +49,6 @@
     {{- end }}
     {{- if get .Values.settings "forward-to" }}{{ fail "only `etg up` obeys forward-to; give that backend in exporters" }}{{ end }}
     {{- include "etg.commonKeys" . }}
-    collectors = {{ include "etg.addresses" (dict "root" . "role" "collector" "set" .Values.collectors) }}
-    assemblers = {{ include "etg.addresses" (dict "root" . "role" "assembler" "set" .Values.assemblers) }}
     {{- include "etg.section" (dict "role" "collector" "set" .Values.collectors) }}
     {{- include "etg.section" (dict "role" "assembler" "set" .Values.assemblers) }}
     {{- if include "etg.receives" . }}

@@ -3,7 +3,12 @@
 {{- $words := list "export" }}
 {{- range .arguments }}{{ $words = append $words (include "etg.text" .) }}{{ end }}
 {{- $shares := (.root.Values.exporterPods).shares | default 1 | int }}
-{{- if gt $shares 1 }}{{ $words = append $words (printf "--shares=%d" $shares) }}{{ end }}
+{{- if gt $shares 1 }}
+{{- $words = append $words (printf "--shares=%d" $shares) }}
+{{- else if and (eq (first (rest $words)) "otlp") (not (regexMatch " --(shares|heartbeat)" (join " " $words))) }}
+{{- /* Otherwise each pod that `kubectl scale` adds would send every trace. Those of Kafka stand by. */}}
+{{- $words = concat $words (list "--shares-max=8" "--heartbeat=2s") }}
+{{- end }}
 {{- toJson $words }}
 {{- end }}
 

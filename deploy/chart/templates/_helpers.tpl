@@ -21,10 +21,38 @@ app.kubernetes.io/component: {{ . }}
 {{ merge (include "etg.selector" . | fromYaml) (.labels | default dict) (.root.Values.commonLabels | default dict) | toJson }}
 {{- end }}
 
-{{/* Pods are listed by name, so that one that restarts keeps its place and its streams. */}}
-{{- define "etg.addresses" -}}
-{{- $name := printf "%s-%s" (include "etg.name" .root) .role -}}
-["{{ $name }}-{0..{{ sub .set.replicas 1 }}}.{{ $name }}.{{ .root.Release.Namespace }}.svc:7400"]
+{{/* A StatefulSet's number of pods. With an autoscaler it is the present one, as an upgrade that left it out would reset it to 1. */}}
+{{- define "etg.replicas" -}}
+{{- if not (.set.autoscaling).enabled -}}
+replicas: {{ .set.replicas }}
+{{- else }}
+{{- with lookup "apps/v1" "StatefulSet" .root.Release.Namespace (printf "%s-%s" (include "etg.name" .root) .role) -}}
+replicas: {{ .spec.replicas }}
+{{- end }}
+{{- end }}
+{{- end }}
+
+{{- define "etg.autoscaler" -}}
+{{- if (.set.autoscaling).enabled }}
+{{- $name := printf "%s-%s" (include "etg.name" .root) .role }}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: {{ $name }}
+  labels: {{ include "etg.labels" . }}
+spec:
+  scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: {{ $name }}}
+  minReplicas: {{ .set.replicas }}
+  maxReplicas: {{ max .set.replicas (.set.autoscaling.maxReplicas | default 8) }}
+  metrics:
+    - type: Resource
+      resource: {name: cpu, target: {type: Utilization, averageUtilization: {{ .set.autoscaling.cpuPercent | default 70 }}}}
+  behavior:
+    # One drain at a time, so that the others can take its work.
+    scaleDown:
+      policies: [{type: Pods, value: 1, periodSeconds: 60}]
+{{- end }}
 {{- end }}
 
 {{/* The secret to mount for the one that the values call `name`. Only a default name is ever replaced by a generated secret. */}}

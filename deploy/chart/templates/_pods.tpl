@@ -84,6 +84,8 @@ env:
   - name: POD_INDEX
     valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
   {{- else if has .role (list "collector" "assembler") }}
+  - name: POD_IP
+    valueFrom: {fieldRef: {fieldPath: status.podIP}}
   {{- /* Kubernetes copies this label from the machine to its pods, if PodTopologyLabelsAdmission is on. */}}
   - name: ETG_ZONE
     valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}

@@ -5,7 +5,6 @@ metadata:
   labels: {{ include "etg.labels" (dict "root" .) }}
   annotations: {{ toJson .Values.serviceAccount.annotations }}
 ---
-# Assemblers read the lists of nodes again, so a change of replicas restarts no pod.
 apiVersion: v1
 kind: ConfigMap
 metadata:

@@ -10,7 +10,7 @@ metadata:
   labels: {{ include "etg.labels" $context }}
 spec:
   clusterIP: None
-  # An assembler finds its own place in the list by its name, before it is ready.
+  # Nodes find each other through the store. The pods' names are for metrics, and for lists of nodes in `settings`.
   publishNotReadyAddresses: true
   selector: {{- include "etg.selector" $context | nindent 4 }}
   ports:
@@ -20,7 +20,7 @@ spec:
 ---
 {{ include "etg.disruptionBudget" $context }}
 ---
-# A StatefulSet for its stable names only. No node has a volume that matters.
+# No node has a volume that matters.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -28,7 +28,7 @@ metadata:
   labels: {{ include "etg.labels" $context }}
 spec:
   serviceName: {{ $name }}
-  replicas: {{ $set.replicas }}
+  {{ include "etg.replicas" $context }}
   minReadySeconds: {{ $set.minReadySeconds | default 0 }}
   podManagementPolicy: Parallel
   selector:
@@ -43,10 +43,11 @@ spec:
       {{- end }}
       containers:
         - name: {{ $role }}
-          args: [{{ $role }}]
+          args: [{{ $role }}, --advertise, $(POD_IP)]
           {{- include "etg.container" $context | nindent 10 }}
           ports:
             - {name: grpc, containerPort: 7400}
             - {name: metrics, containerPort: 8888}
           {{- include "etg.probes" (dict "port" "metrics" "failures" 3) | nindent 10 }}
+{{- include "etg.autoscaler" $context }}
 {{- end }}

@@ -29,6 +29,19 @@ spec:
     - {name: otlp-grpc, port: 4317, appProtocol: {{ empty $set.secret | ternary "grpc" "tls" }}}
     - {name: otlp-http, port: 4318, appProtocol: {{ empty $set.secret | ternary "http" "https" }}}
 ---
+# Its name resolves to the pods that are ready, for a gRPC sender that balances by itself.
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}-pods
+  labels: {{ include "etg.labels" (dict "root" .) }}
+spec:
+  clusterIP: None
+  selector: {{- include "etg.selector" $context | nindent 4 }}
+  ports:
+    - {name: otlp-grpc, port: 4317, appProtocol: {{ empty $set.secret | ternary "grpc" "tls" }}}
+    - {name: otlp-http, port: 4318, appProtocol: {{ empty $set.secret | ternary "http" "https" }}}
+---
 {{ include "etg.disruptionBudget" $context }}
 ---
 # A StatefulSet only to number the pods, so that each writes to a slot of its own in the log.
@@ -39,14 +52,7 @@ metadata:
   labels: {{ include "etg.labels" $context }}
 spec:
   serviceName: {{ $name }}
-  {{- if not ($set.autoscaling).enabled }}
-  replicas: {{ $set.replicas }}
-  {{- else }}
-  {{- /* An upgrade that left the number out would reset it to 1. */}}
-  {{- with lookup "apps/v1" "StatefulSet" .Release.Namespace $name }}
-  replicas: {{ .spec.replicas }}
-  {{- end }}
-  {{- end }}
+  {{ include "etg.replicas" $context }}
   minReadySeconds: {{ $set.minReadySeconds | default 0 }}
   podManagementPolicy: Parallel
   selector:
@@ -63,23 +69,5 @@ spec:
             - {name: metrics, containerPort: 8888}
           # A receiver that fails must get no new connections after 10 s, or traces may be cut short.
           {{- include "etg.probes" (dict "port" "metrics" "failures" 2) | nindent 10 }}
-{{- if ($set.autoscaling).enabled }}
----
-apiVersion: autoscaling/v2
-kind: HorizontalPodAutoscaler
-metadata:
-  name: {{ $name }}
-  labels: {{ include "etg.labels" $context }}
-spec:
-  scaleTargetRef: {apiVersion: apps/v1, kind: StatefulSet, name: {{ $name }}}
-  minReplicas: {{ $set.replicas }}
-  maxReplicas: {{ max $set.replicas ($set.autoscaling.maxReplicas | default 8) }}
-  metrics:
-    - type: Resource
-      resource: {name: cpu, target: {type: Utilization, averageUtilization: {{ $set.autoscaling.cpuPercent | default 70 }}}}
-  behavior:
-    # One drain at a time, so that the others can take its senders.
-    scaleDown:
-      policies: [{type: Pods, value: 1, periodSeconds: 60}]
-{{- end }}
+{{- include "etg.autoscaler" $context }}
 {{- end }}

@@ -16,10 +16,14 @@ data:
   {{- else }}
   {{- $names := list "etg-node" }}
   {{- if ne $role "tls" }}
-  {{- $service := printf "%s-%s" (include "etg.name" $) $role }}
+  {{- $names = list }}
+  {{- range eq $role "receiver" | ternary (list $role "receiver-pods") (list $role) }}
+  {{- $service := printf "%s-%s" (include "etg.name" $) . }}
   {{- $long := printf "%s.%s" $service $.Release.Namespace }}
+  {{- $names = concat $names (list $service $long (printf "%s.svc" $long) (printf "%s.svc.cluster.local" $long)) }}
+  {{- end }}
   {{- /* localhost is for `kubectl port-forward`. */}}
-  {{- $names = list $service $long (printf "%s.svc" $long) (printf "%s.svc.cluster.local" $long) "localhost" }}
+  {{- $names = append $names "localhost" }}
   token: {{ randAlphaNum 32 | b64enc }}
   {{- end }}
   {{- /* Each secret has an authority of its own, whose key is discarded. */}}
