@@ -158,3 +158,4 @@ was doing other work too. Every answer was right.
 - [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.
 - [Counting slow traces by profile](slow-profiles.md): exact figures for each cause of slowness, without knowing what is usual.
 - [Heard stretches](heard-stretches.md): which times count as evidence of calm.
+- [Joining](joining.md): how nodes find each other through the store, and come and go under a running leader.

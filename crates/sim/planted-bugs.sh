@@ -1070,7 +1070,7 @@ file=planner/src/receivers/queues.rs plant queue-holds-pulling-back but_not_thei
 
 file=leader/src/assignment.rs
 plant shard-moves-before-its-new-home-is-ready an_assembler_that_leaves_is_asked \
-    'if node != home {' 'if false {'
+    '(0..).zip(former).zip(homes.iter())' '(0..0).zip(former).zip(homes.iter())'
 file=leader/src/event_loop.rs
 plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
     'self.assignment.lock().unwrap().set_team(team)' 'drop(team)'

@@ -1,15 +1,17 @@
 //! Collectors and assemblers that announce themselves come and go under a running leader.
 
-use etg_core::WindowId;
 use etg_sim::Fault::{Left, Vanish};
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{CallKind, Record, Script, Wholeness};
+
+use crate::tables::shard_counts;
 
 /// So many machines with a collector and an assembler each, steady traffic until 90 s, and three shards.
 fn machines(count: usize) -> Script {
     let script =
         Script::receivers(3).nodes(count, count).one_trace_fails_in(2).exports(3.0..90.0, 6.0);
-    let script = script.layout(|it| (it.pace.saves_requests, it.pace.shards_min) = (true, 3));
+    let script = script
+        .layout(|it| (it.pace.saves_requests, it.pace.shards_min, it.pace.threads) = (true, 3, 3));
     script.limits(|it| it.wholeness = Wholeness::WholeAndUnmarked).waits_at_most(10.0)
 }
 
@@ -61,9 +63,8 @@ fn an_assembler_that_leaves_is_asked_until_its_shards_new_home_is_too() {
         .unwrap();
     let together =
         record.calls_of(CallKind::Assemble, 0.0..90.0).filter(|it| it.at == last.at).count();
-    let shards =
-        record.plans.iter().find(|it| it.window > WindowId(60) && it.shards > 0).unwrap().shards;
-    assert!(together > shards as usize, "{together} calls for {shards} shards at {:?}", last.at);
+    assert_eq!(shard_counts(&record), [3]);
+    assert!(together > 3, "only the three shards' owners were asked at {:?}", last.at);
 }
 
 #[test]
