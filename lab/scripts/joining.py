@@ -305,7 +305,9 @@ def check(args: argparse.Namespace, folder: Path) -> list[str]:
     traffic = Traffic()
     with (folder / "cat.log").open("wb") as warnings:
         cat = subprocess.Popen([args.etg, "cat", "--store", STORE, "--follow", "--format", "otlp-json"], stdout=subprocess.PIPE, stderr=warnings)
-    in_background(lambda: cat.stdout and traffic.follow(cat.stdout))
+    output = cat.stdout
+    assert output
+    in_background(lambda: traffic.follow(output))
     trial.step("start")
     time.sleep(15)
     in_background(trial.watch_leaders)
