@@ -46,7 +46,7 @@ Shares still go in turn, so a change moves most of them. Each move took 0.03 to 
 
 ## Memory
 
-`--memory` was a bound for each collector and receiver. For a machine it is divided: 32MiB for `etg up`, 64MiB for each process, and the rest by weight. A smaller value gets a warning and not a refusal, as 64MiB has always worked.
+`--memory` was a bound for each collector and receiver. For a machine it is divided: 32MiB for `etg up`, 64MiB for each process, and the rest by weight. An exporter had no budget. With four shares in a backlog it peaked at 71, 98 and 210 MiB when given 64MiB, 120MB and 512MB, and one heap did not lower that. So it gets at least 96MiB. A smaller value gets a warning and not a refusal, as 64MiB has always worked.
 
 ## Under load
 
@@ -72,4 +72,4 @@ On a real Kubernetes, `kubectl scale` added two pods to each of five roles and r
 `Fault::Left` has nodes withdraw and join, and each assembler learns of that at its own time. The announcements themselves are not simulated, since they expire by the store's real dates.
 
 Of 571 fresh seeds with those twists, one failed: in 445007700001 a whole trace is called "No span from bank". Its call timed out, and its only server span is a short failure, as in [SD7](bugs/sd7-short-server-span-leaves-a-timeout-open.md).
-That label follows from the trace's spans, so membership is not the likely cause. It was not reduced to a script.
+That label follows from the trace's spans, so membership is not the likely cause. It was not reduced to a script. Of the seeds of all kinds, 1276077310108 failed, as it does on f24d91ed.

@@ -54,7 +54,7 @@ struct SharesFlag {
     /// How often this copy writes to the store that it is alive, if there may be several shares. The others take over after three or four times as long
     #[arg(long, default_value = "1s", value_name = "TIME", value_parser = heartbeat)]
     heartbeat: Duration,
-    /// The memory budget. It limits how far the exporter reads ahead
+    /// The memory budget. It limits how far the exporter reads ahead. With several shares, give at least 96MiB
     #[arg(long, value_name = "SIZE", default_value = MEMORY_DEFAULT, value_parser = memory_bytes)]
     memory: u64,
 }

@@ -17,6 +17,11 @@ pub struct Budgets {
     excessive_bytes: Option<u64>,
 }
 
+/// An exporter with four shares took 72 MiB in a backlog, however little it was given.
+fn least_of(role: Role) -> u64 {
+    if role == Role::Export { 96 << 20 } else { MEMORY_BYTES_MIN }
+}
+
 /// An assembler gains most from more memory, as it keeps the traces that wait.
 fn weight(role: Role) -> u64 {
     match role {
@@ -30,7 +35,7 @@ impl Budgets {
     /// For processes of these `roles` on a machine with `memory_bytes`, of which `set_aside_bytes` are for further ones.
     pub fn within(memory_bytes: u64, set_aside_bytes: u64, roles: &[Role]) -> Self {
         let least_bytes =
-            SUPERVISOR_BYTES + set_aside_bytes + MEMORY_BYTES_MIN * roles.len() as u64;
+            SUPERVISOR_BYTES + set_aside_bytes + roles.iter().copied().map(least_of).sum::<u64>();
         let weights: u64 = roles.iter().copied().map(weight).sum();
         let unit_bytes = memory_bytes.saturating_sub(least_bytes) / weights;
         Self { unit_bytes, excessive_bytes: Some(least_bytes).filter(|&it| it > memory_bytes) }
@@ -39,12 +44,12 @@ impl Budgets {
     pub fn warn_if_exceeded(&self) {
         if let Some(least) = self.excessive_bytes.map(|it| it.div_ceil(1 << 20)) {
             warn!(
-                "each process needs 64MiB, so together they may take {least}MiB, which is more than --memory"
+                "the processes of this machine need {least}MiB together, which is more than --memory"
             );
         }
     }
 
     pub fn of(self, role: Role) -> u64 {
-        MEMORY_BYTES_MIN + self.unit_bytes * weight(role)
+        least_of(role) + self.unit_bytes * weight(role)
     }
 }
