@@ -20,6 +20,7 @@ mod indexer;
 mod long_records;
 mod open_records;
 mod source;
+mod spare_buffers;
 mod stream_file;
 mod syncing;
 mod tears;

@@ -21,6 +21,7 @@ use etg_stream::{Offset, StreamId};
 
 use crate::cached_block::CachedBlock;
 use crate::expected::Expected;
+use crate::spare_buffers::SpareBuffers;
 
 /// A record is trimmed if it has at most so many bytes, or at most this share of the memory. Others may not fit it twice.
 const TRIMMED_BYTES_MAX: usize = 4 << 20;
@@ -35,8 +36,8 @@ const OVERHEAD_BYTES: usize = size_of::<OpenRecord>() + 160;
 
 /// The expected traces take up to this share of the memory.
 const EXPECTED_DIVISOR: usize = 16;
-/// Records of this size have a buffer of their own. One that they shared with small ones would be cleared each time that it grows.
-const LARGE_BYTES_MIN: usize = 2 << 20;
+/// The buffers that wait for the next records take up to this share of the memory, on top of it.
+const SPARE_DIVISOR: usize = 4;
 
 /// A block's stream, start and digest, and a record's number in it.
 type Key = (StreamId, Offset, u32, u64, u32);
@@ -75,17 +76,14 @@ pub struct OpenRecords {
     /// Each with the chances that it has left.
     by_age: VecDeque<(Key, u8)>,
     pub expected: Expected,
-    /// The buffers of the last small record and the last large one that were trimmed.
-    spares: [Vec<u8>; 2],
+    spares: SpareBuffers,
 }
 
 impl OpenRecords {
     pub fn new(bytes_max: usize) -> Self {
-        Self { bytes_max, expected: Expected::new(bytes_max / EXPECTED_DIVISOR), ..Self::default() }
-    }
-
-    fn spare_for(&mut self, bytes: usize) -> &mut Vec<u8> {
-        &mut self.spares[usize::from(bytes >= LARGE_BYTES_MIN)]
+        let expected = Expected::new(bytes_max / EXPECTED_DIVISOR);
+        let spares = SpareBuffers::new(bytes_max / SPARE_DIVISOR);
+        Self { bytes_max, expected, spares, ..Self::default() }
     }
 
     /// The entries of expected traces in `block`, as in [`WantedSpans::found`]. None if their spans would crowd the memory.
@@ -100,21 +98,16 @@ impl OpenRecords {
         if bytes <= self.bytes_max / 4 { found } else { Vec::new() }
     }
 
-    /// Keeps the record `line` of `block`, with at least the `wanted` spans.
+    /// Keeps `record`, which is the record `line` of `block`. If it was trimmed, it comes with the `buffer` that had all of it.
     pub fn keep(
         &mut self,
         block: &CachedBlock,
         line: u32,
         mut record: OpenRecord,
-        wanted: WantedSpans,
+        buffer: Option<Vec<u8>>,
     ) -> Arc<OpenRecord> {
-        let mut chances = 0;
-        if let Some(trimmed) = self.trim(block, line, &record, wanted) {
-            let buffer = std::mem::replace(&mut record, trimmed).into_bytes();
-            let is_small = buffer.capacity() <= self.bytes_max / TRIMMED_DIVISOR;
-            let spare = self.spare_for(buffer.len());
-            (*spare, chances) = (if is_small { buffer } else { Vec::new() }, TRIMMED_CHANCES);
-        }
+        let chances = if buffer.is_some() { TRIMMED_CHANCES } else { 0 };
+        self.spares.give_back(buffer.unwrap_or_default());
         record.shrink_to_fit();
         self.bytes += record.heap_bytes() + OVERHEAD_BYTES;
         self.spans += record.span_count();
@@ -126,15 +119,13 @@ impl OpenRecords {
         record
     }
 
-    /// What is worth keeping of `record`, unless that is all of it.
-    fn trim(
+    /// For each span of the record `line` of `block`, whether it is worth keeping. `None` if the record must stay whole.
+    pub fn spans_to_keep(
         &self,
         block: &CachedBlock,
         line: u32,
-        record: &OpenRecord,
         wanted: WantedSpans,
-    ) -> Option<OpenRecord> {
-        // This comes first, since `line` is no line of the block if `record` is a piece of a long one.
+    ) -> Option<Vec<bool>> {
         wanted.found.first()?;
         let bytes = block.index.bytes_of(line).len();
         if bytes > TRIMMED_BYTES_MAX.max(self.bytes_max / TRIMMED_DIVISOR) {
@@ -150,7 +141,7 @@ impl OpenRecords {
         for (number, kept) in block.index.entries_in(&(line..line + 1)).zip(&mut kept) {
             *kept |= block.index.key(number).0.trailing_zeros() >= TraceKey::THIN_SAMPLE_ZEROS;
         }
-        record.with_only(|number| kept.get(number) == Some(&true))
+        Some(kept)
     }
 
     fn discount(&mut self, record: &OpenRecord) {
@@ -167,11 +158,10 @@ impl OpenRecords {
         (self.bytes > self.bytes_max / 4).then(|| self.bytes.div_ceil(self.spans.max(1)))
     }
 
-    /// Drops records until one of `bytes` fits, and returns a buffer of that length. That is the spare one, or that of a
+    /// Drops records until one of `bytes` fits, and returns a buffer of that length. That is a spare one, or that of a
     /// dropped record if one has about the right size, as those need not be cleared.
     pub fn make_room(&mut self, bytes: usize) -> Vec<u8> {
-        let mut buffer =
-            Some(std::mem::take(self.spare_for(bytes))).filter(|it| it.capacity() >= bytes);
+        let mut buffer = self.spares.take(bytes);
         while self.bytes + self.expected.bytes() + bytes > self.bytes_max
             && let Some((oldest, chances)) = self.by_age.pop_front()
         {

@@ -1,5 +1,6 @@
 //! Answers calls to a node, within bounds on what any caller can make it hold.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use tonic::transport::server::TcpIncoming;
 use tonic::transport::{Error as TransportError, Server};
 use tonic::{Request, Response, Status};
 use tower::limit::GlobalConcurrencyLimitLayer;
+use zstd::bulk::Compressor;
 
 use super::tls::Tls;
 use super::unauthenticated::Unauthenticated;
@@ -29,6 +31,12 @@ const HEADER_BYTES_MAX: u32 = 2 << 10;
 const CONTROL_REQUEST_BYTES_MAX: usize = 64;
 const CONTROL_CALLS_MAX: usize = 1024;
 const ZSTD_LEVEL: i32 = 1;
+
+thread_local! {
+    /// Making a compressor takes as long as compressing a small reply.
+    static COMPRESSOR: RefCell<Compressor<'static>> =
+        RefCell::new(Compressor::new(ZSTD_LEVEL).expect("the level is valid"));
+}
 
 /// A node's answer to a caller that is of another cluster.
 pub const OTHER_STORE: &str = "it works for another store; give all the same --store";
@@ -87,7 +95,7 @@ impl Service {
         let mut frame = Frame { message: encode(&result).into(), items, decompressed_bytes: 0 };
         if may_leave_zone && !frame.items.is_empty() {
             frame.decompressed_bytes = frame.items.len() as u32;
-            frame.items = zstd::bulk::compress(&frame.items, ZSTD_LEVEL)?.into();
+            frame.items = COMPRESSOR.with_borrow_mut(|it| it.compress(&frame.items))?.into();
         }
         Ok(Response::new(frame))
     }
