@@ -152,6 +152,7 @@ was doing other work too. Every answer was right.
 - [Standbys](standbys.md): what a takeover costs under load, and a second table for each shard.
 - [Our own decoders](own-decoders.md): what users would lose without those for zstd and snappy.
 - [The collapse after the loss of a zone](collapse.md): indexes in a file, small windows, learning that gives way, and waves in pieces.
+- [Why collectors took a quarter more CPU with threads](collectors-cpu.md): fewer threads, and buffers for each.
 - [12M spans a second](twelve-million.md): the target on many machines.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.

@@ -614,7 +614,6 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | P1 to P10 | [The page says something false, or loses the user's place](p1-page-says-something-false.md) | fixed |
 | VS1 | [Fresh seeds lose a late error beside a change of the lookback, and mark a whole trace](vs1-fresh-seeds-of-version-15.md) | open |
 | VS2 | [Seeds whose log is trimmed late or never, or whose output resumes late](vs2-late-trimming-in-fresh-seeds.md) | partly fixed |
-| FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | open |
 | CM1 | [A stranger can pose as a dead node, an assembler out of reach counts as stopped, and a removed receiver as dead](cm1-three-answers-of-the-commands.md) | fixed |
 | UA1 | [A pod's 503 passes for a load balancer's, and its trace is partial without a mark](ua1-503-passes-for-a-load-balancer.md) | fixed |
 | PX1 | [The upstream of a proxy that names none is not awaited after a reply](px1-proxy-without-an-upstream.md) | fixed |

@@ -21,6 +21,10 @@ use crate::node::members::REFRESH_INTERVAL;
 use crate::node::{NodeFlags, boot_time, supervised, terminated};
 use crate::report_calls;
 
+/// A collector gets a thread for each so many bytes of its budget. One thread can serve all the traffic that this much memory caches.
+/// Further threads mostly wake each other, and took a sixth more CPU for the same work (`journal/collectors-cpu.md`).
+const THREAD_BYTES: u64 = 256 << 20;
+
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -32,10 +36,11 @@ pub struct Args {
 }
 
 impl Args {
-    /// One thread for each core, as far as the budget lets so many calls read at once.
+    /// One thread for each core, as far as the budget suits a load that needs so many.
     pub fn threads(&self) -> usize {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
-        CollectorLimits::within(self.node.memory).reading.readers.min(cores)
+        let readers = CollectorLimits::within(self.node.memory).reading.readers;
+        (self.node.memory.div_ceil(THREAD_BYTES) as usize).min(readers).min(cores)
     }
 }
 
