@@ -493,7 +493,7 @@ plant timeouts-show-silence only_ever_timed_out \
 plant sample-does-not-keep-a-parent that_most_healthy_traces_have \
     '!sampled.mostly_lack(was_excused)' 'false'
 plant new-leader-forgets-the-sample is_awaited_by_a_new_leader \
-    'Recent { traces: answered, answered }' 'Recent::default()'
+    'Recent::new(answered, answered)' 'Recent::default()'
 
 file=assembler/src/table/sampling.rs
 plant a-call-counts-only-after-the-hold for_one_call_in_three 'signature.awaited().may_be_implied()' 'false'
@@ -548,7 +548,7 @@ file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
     'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
 
-file=planner/src/learning/history.rs
+file=planner/src/learning/shares.rs
 plant pieces-pass-for-traces too_large_to_pull \
     'tally.is_unsure' 'false'
 
