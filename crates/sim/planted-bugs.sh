@@ -548,7 +548,7 @@ file=core/src/learned.rs
 plant late-callees-are-never-usual have_all_been_late_records \
     'signature.awaited() != Awaited::Consumer' 'signature.awaited() == Awaited::Parent'
 
-file=planner/src/learning/shares.rs
+file=planner/src/learning/history.rs
 plant pieces-pass-for-traces too_large_to_pull \
     'tally.is_unsure' 'false'
 

@@ -106,7 +106,7 @@ suite=etg_senders plant 13-lookback-follows-one-outage overlapping_outages_back 
     'entered.since(during.start) <= self.patience_millis()' 'false'
 
 file=planner/src/learning/history.rs
-plant any-lack-excuses excused_while_most_recent \
+file=planner/src/learning/shares.rs plant any-lack-excuses excused_while_most_recent \
     '8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces' 'was_so || self.traces - self.answered >= ENOUGH'
 
 file=core/src/receiver.rs
