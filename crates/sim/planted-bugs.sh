@@ -115,7 +115,7 @@ plant first-assembler-takes-leadership-back not_handed_back \
 plant no-grace-at-start starts_a_little_later \
     'Instant::now() < grace_until' 'false'
 plant rivals-never-yield of_two_leaders \
-    'claim(id, health) > own_claim' 'false'
+    'claim(member, health) > own_claim' 'false'
 plant standby-rushes-in-after-the-store the_leader_goes_on \
     'asked.elapsed() > YIELD_INTERVAL' 'false'
 plant standby-ignores-new-plans yields_to_its_plans \

@@ -277,10 +277,10 @@ plant 92-part-is-not-fetched-again before_it_has_read_a_part_that_was_put_back \
 suite=scripted
 file=leader/src/reading.rs
 plant 170-short-gap-is-no-outage 'a_short_outage_falls_within a_short_outage_passes_while' \
-    'self.collectors.recall(open, gap).await' \
+    'self.collectors().recall(open, gap).await' \
     'if gap.as_secs() < 5 { Availability::Steady } else { Availability::InDoubt }'
 plant 170-no-collector-vouches 'a_time_without_a_leader_is_no_outage time_that_passed_in_silence a_quick_takeover_or_restart' \
-    'self.collectors.recall(open, gap).await' 'Availability::InDoubt'
+    'self.collectors().recall(open, gap).await' 'Availability::InDoubt'
 
 file=collector/src/lookout.rs
 plant 170-collectors-vouch-for-anything 'a_short_outage_passes_while a_quick_restart_of_all_nodes is_added_and_fails_while' \
@@ -795,7 +795,7 @@ plant 40-other-encoding-keeps-the-tokens a_token_that_is_removed \
 
 file=leader/src/leadership.rs
 plant 43-any-node-comes-first misplaced:: \
-    'health.place == Some(place as u32)' 'true'
+    'health.key == Some(member.key)' 'true'
 
 file=leader/src/retention.rs
 plant 114-log-gets-no-room-to-grow leave_room_for_the_log \
