@@ -8,6 +8,7 @@
 //! that answer, and not only when its batch is handed on.
 
 use std::collections::VecDeque;
+use std::pin::pin;
 
 use bytes::Bytes;
 use etg_core::Tenant;
@@ -95,22 +96,40 @@ impl InFlight {
                 Some(_) => {}
                 None => _ = self.end.take().transpose()?,
             }
-            let has_room = self.unaccepted < self.requests_max
-                && self.entries.len() < ENTRIES_MAX
-                && self.end.is_none();
-            // With nothing in flight, a batch is handed on unsent instead, so that empty ones still move the checkpoint.
-            let is_pausing = !self.entries.is_empty() && !self.unused.pause.is_over();
+            self.advance(bytes_max).await;
+        }
+    }
+
+    /// Awaits `work`, and goes on sending meanwhile.
+    pub async fn during<T>(&mut self, bytes_max: usize, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
             tokio::select! {
                 biased;
-                Some(joined) = self.requests.join_next() => {
-                    self.note_answer(joined.expect("a panic ends the process"));
-                }
-                () = self.unused.pause.wait(), if is_pausing => {}
-                ready = self.batches.next(), if has_room && !is_pausing => match ready {
-                    Ok(ready) => self.send(ready, bytes_max),
-                    Err(error) => self.end = Some(Err(error)),
-                },
+                outcome = &mut work => return outcome,
+                () = self.advance(bytes_max) => {}
             }
+        }
+    }
+
+    /// Takes in one answer, or sends one batch. This is cancel safe.
+    async fn advance(&mut self, bytes_max: usize) {
+        let has_room = self.unaccepted < self.requests_max
+            && self.entries.len() < ENTRIES_MAX
+            && self.end.is_none();
+        // With nothing in flight, a batch is handed on unsent instead, so that empty ones still move the checkpoint.
+        let is_pausing = !self.entries.is_empty() && !self.unused.pause.is_over();
+        tokio::select! {
+            biased;
+            Some(joined) = self.requests.join_next() => {
+                self.note_answer(joined.expect("a panic ends the process"));
+            }
+            () = self.unused.pause.wait(), if is_pausing => {}
+            ready = self.batches.next(), if has_room && !is_pausing => match ready {
+                Ok(ready) => self.send(ready, bytes_max),
+                Err(error) => self.end = Some(Err(error)),
+            },
+            else => std::future::pending().await,
         }
     }
 

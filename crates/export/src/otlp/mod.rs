@@ -318,8 +318,11 @@ impl Exporter<'_> {
             }
             batch.caught_up_at.inspect(|&time| health.set_caught_up(time));
             drop(ready);
-            self.save_if_due().await?;
-            if !rest.is_zero() {
+            if rest.is_zero() {
+                // A save takes several round trips to a bucket, for which no new trace should wait.
+                in_flight.during(self.delivery.allowed_bytes(), self.save_if_due()).await?;
+            } else {
+                self.save_if_due().await?;
                 sleep(rest).await;
             }
             self.retry_for_a_turn().await?;

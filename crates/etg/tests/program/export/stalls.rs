@@ -2,9 +2,11 @@
 
 use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use etg_harness::Signal;
+use etg_harness::{Fate, Signal};
 
 use super::failing::{assert_has_all, export_one_more, picky_backend, set_one_aside};
 use super::otlp::{PROTOCOLS, export};
@@ -25,6 +27,25 @@ fn new_traces_go_on_while_a_request_hangs() {
         });
         (2..6).for_each(|id| export_one_more(&world, &receiver, &id.to_string()));
     }
+}
+
+#[test]
+fn new_traces_go_on_while_a_checkpoint_cannot_be_saved() {
+    let (mut world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let [is_refusing, has_refused] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+    let (refuses, refused) = (is_refusing.clone(), has_refused.clone());
+    let _bucket = crate::bucket::serve(&mut world, move |method, path| {
+        let is_save = method == "PUT" && path.contains("/exports/") && refuses.load(SeqCst);
+        refused.fetch_or(is_save, SeqCst);
+        if is_save { Fate::Refuse(500) } else { Fate::Pass }
+    });
+    let _up = world.up_live(IN_TIME);
+    let mut exporter = export(&world, &receiver, PROTOCOLS[0], "");
+    export_one_more(&world, &receiver, "1");
+    is_refusing.store(true, SeqCst);
+    export_one_more(&world, &receiver, "2");
+    exporter.runs_until("a save that fails", || has_refused.load(SeqCst));
+    export_one_more(&world, &receiver, "3");
 }
 
 #[test]
