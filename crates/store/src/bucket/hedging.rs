@@ -168,12 +168,11 @@ impl Hedging {
             return std::future::pending().await;
         }
         let began = Instant::now();
-        for (wait, kept_credit) in [(delay, RESERVE), (2 * delay, 0)] {
-            if wait < HANG {
-                sleep_until(began + wait).await;
-                if self.pay_for_hedge(if sent > 1 { 0 } else { kept_credit }) {
-                    return delay;
-                }
+        // The requests that are answered meanwhile earn credit, so a straggler asks again and again.
+        for wait in (1..).map(|times| times * delay).take_while(|&wait| wait < HANG) {
+            sleep_until(began + wait).await;
+            if self.pay_for_hedge(if sent == 1 && wait == delay { RESERVE } else { 0 }) {
+                return delay;
             }
         }
         sleep_until(began + delay.max(HANG)).await;

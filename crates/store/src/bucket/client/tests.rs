@@ -262,6 +262,19 @@ async fn stragglers_are_hedged_while_one_request_in_ten_is_throttled_and_not_whi
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_request_that_hangs_is_hedged_as_soon_as_others_have_earned_the_credit() {
+    let (client, bucket) = warm().await;
+    client.hedging.back_off();
+    bucket.script([Fate::Takes(FOR_EVER)]);
+    let others = async {
+        sleep(USUAL * 5 / 2).await;
+        futures::future::join_all((0..10).map(|_| read(&client, "warm/000"))).await
+    };
+    let ((_, time), _) = tokio::join!(timed(read(&client, "warm/000")), others);
+    assert_eq!(time, 5 * USUAL);
+}
+
 /// A surge makes segments of a size that the client has not written before.
 #[tokio::test(start_paused = true)]
 async fn the_first_create_of_its_size_is_hedged_by_what_others_take() {
