@@ -1,0 +1,50 @@
+# The longest waits without a fault
+
+## The problem
+
+In `etg-lab bench target-sale` at 2M spans/s, the median wait at the backend was 7.7 s and the longest 10.4 to 11.9 s, against a promise of 10 s. The bucket's long tail was suspected.
+
+## What the waits are made of
+
+A temporary build printed each cut, fault, plan and finished window, each window that a reader had passed, and every request or stage that took over a quarter of a second.
+These are four runs of 40 s on a quiet machine with 32 cores. Each cell has the median, the p95 and the longest, in seconds.
+
+| Stage | Run 1 | Run 3 | Run 2, with the changes below and repeated cuts |
+|---|---|---|---|
+| Waiting for a slow write or a stall | 0, 1.19, 1.46 | 0, 0.77, 1.26 | 0, 0, 1.34 |
+| From the deadline to the cut that confirms it | 0.45, 0.70, 0.77 | 0.26, 0.68, 0.74 | 0.35, 0.55, 0.66 |
+| That cut | 0.03, 0.07, 0.09 | 0.03, 0.06, 0.15 | 0.04, 0.08, 0.20 |
+| Indexing, and putting the window off | 0.16, 0.52, 0.61 | 0.13, 0.52, 0.56 | 0.13, 0.51, 0.56 |
+| Storing the plan | 0.09, 0.17, 0.30 | 0.07, 0.17, 0.28 | 0.08, 0.16, 0.25 |
+| Assembling | 0.25, 0.48, 0.56 | 0.26, 0.48, 0.67 | 0.25, 0.45, 0.60 |
+| Until the exporter has read the window | 0.05, 0.11, 0.16 | 0.03, 0.10, 0.15 | 0.03, 0.11, 0.18 |
+| The whole wait at the backend: median, longest | 7.9, 11.3 | 7.7, 10.8 | 7.6, 12.0 |
+| The longest before the traffic ended | 10.0 | 9.8 | 10.3 |
+
+Run 4 was like run 2, but a receiver reported a stall of 3.8 s. Its median was 9.2 s and its longest wait 13.4 s.
+
+**The guess was wrong: hedging does cut the bucket's tail off.** No hedged request took over 0.9 s, and none of an assembler over 0.63 s. Two other causes make the long waits, and both are open.
+
+1. **Receivers report queues that have no slow answers behind them.** In all four runs, a queue of 4.6 to 5.4 s was reported about 4 s after the traffic had ended, while no answer took over 0.75 s. That made the longest wait in three runs.
+   SDKs then send what they still hold, so the spans' age grows. The likely cause is that one slow answer counts as saturation, which lets the receiver's whole old debt hold time back (`look` in `receive/src/sender_queues/mod.rs`).
+   In run 2, a queue of 1.4 s in the middle of the traffic made a wait of 10.3 s. In run 4, one of 1.8 s stayed for the 30 s after the stall.
+2. **Slow writes.** Each run had 5 to 12 writes that were over 0.5 s late, most of them by under 0.6 s. Each holds traces back for 0.8 to 1.5 s, and makes waits of 9.0 to 10.0 s.
+   Answers usually took up to 0.7 s, so the limit lies within their usual range.
+
+Without those two, the longest wait in each two seconds was 7.8 to 8.7 s. At 10,000 spans/s it was 8.4 to 9.0 s, also with a killed leader or collector. There, receivers leave 0.4 s of each cut unconfirmed, against 0.25 s at 2M.
+
+## What was changed
+
+None of these was timed by itself, and none shows in the longest wait at 2M.
+
+| Change | What it saves |
+|---|---|
+| An OTLP exporter goes on sending while it saves its checkpoint | Three to six round trips once a second, and up to 0.5 s for a slow deletion (read from the code) |
+| A calm window is not put off beyond 1.2 s after its reach | Up to 0.45 s after a slow write, below 500,000 spans/s |
+| A straggler that finds no credit for a hedge asks again | Up to 1 s, after a burst has used the credit up |
+| A reader that has caught up polls for plans every 100 ms, and not beside each poll for a part | About a third of the exporter's 15 reads of plans a second at 10,000 spans/s (calculated) |
+
+## What was tried and not kept
+
+[`repeated-cuts.patch`](repeated-cuts.patch) aims each cut by a percentile of the unconfirmed time, and repeats a cut after 100 ms if it has missed its deadline. That step's p95 fell from 0.69 to 0.55 s, in one run.
+But `a_shard_runs_ahead_of_a_slow_one` and the frozen scenario `first_write_after_a_drain_on_a_slow_bucket` failed, and the cause was not traced.
