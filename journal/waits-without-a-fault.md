@@ -26,8 +26,12 @@ Run 4 was like run 2, but a receiver reported a stall of 3.8 s. Its median was 9
 **The guess was wrong: hedging does cut the bucket's tail off.** No hedged request took over 0.9 s, and none of an assembler over 0.63 s. Two other causes make the long waits, and both are open.
 
 1. **Receivers report queues that have no slow answers behind them.** In all four runs, a queue of 4.6 to 5.4 s was reported about 4 s after the traffic had ended, while no answer took over 0.75 s. That made the longest wait in three runs.
-   SDKs then send what they still hold, so the spans' age grows. The likely cause is that one slow answer counts as saturation, which lets the receiver's whole old debt hold time back (`look` in `receive/src/sender_queues/mod.rs`).
-   In run 2, a queue of 1.4 s in the middle of the traffic made a wait of 10.3 s. In run 4, one of 1.8 s stayed for the 30 s after the stall.
+   SDKs then send what they still hold, so the spans' age grows. In run 2, a queue of 1.4 s in the middle of the traffic made a wait of 10.3 s. In run 4, one of 1.8 s stayed for the 30 s after the stall.
+
+   The first guess was that one slow answer lets the receiver's old debt hold time back. A limit on that changed nothing (12.1 s without it, 13.0 s with it). Four further runs printed each wait as it began.
+   In 14 of 15, the track's own debt (`receive/src/sender_queues/track.rs`) was about as long as the run so far, while the receiver's was under 2 s. On a bucket, a busy sender always has a request in flight, so it counts as throttled from its first second.
+   Any excess of 1.5 s over its lowest lag is then taken for a queue. `Doubt` did not explain it, not even at the end of the traffic.
+   `target-sale --seconds 25 --seed 6` reproduces that: from 12 s on, a queue of 1.7 to 3.3 s is reported nearly throughout, and the median wait is 9.0 s. Why the lag rises there was not traced.
 2. **Slow writes.** Each run had 5 to 12 writes that were over 0.5 s late, most of them by under 0.6 s. Each holds traces back for 0.8 to 1.5 s, and makes waits of 9.0 to 10.0 s.
    Answers usually took up to 0.7 s, so the limit lies within their usual range.
 
