@@ -51,4 +51,6 @@ None of these was timed by itself, and none shows in the longest wait at 2M.
 ## What was tried and not kept
 
 [`repeated-cuts.patch`](repeated-cuts.patch) aims each cut by a percentile of the unconfirmed time, and repeats a cut after 100 ms if it has missed its deadline. That step's p95 fell from 0.69 to 0.55 s, in one run.
-But `a_shard_runs_ahead_of_a_slow_one` and the frozen scenario `first_write_after_a_drain_on_a_slow_bucket` failed, and the cause was not traced.
+But in the frozen scenario `first_write_after_a_drain_on_a_slow_bucket` a segment was then fetched four times, and the cause was not traced.
+
+At first, readers of any store looked ahead less. `a_shard_runs_ahead_of_a_slow_one` then had only four open windows, probably because the simulated reader's requests shift the random latencies. Only a bucket's readers do so now.
