@@ -122,6 +122,33 @@ async fn while_receivers_answer_a_cut_takes_one_read_and_an_append_no_listing() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_receiver_writes_no_more_reports_than_an_idle_one_and_its_lost_end_is_noticed() {
+    let ((log, objects), receivers) = (in_memory().await, Receivers::new());
+    let reports = Arc::new(AtomicU8::new(0));
+    let counted = reports.clone();
+    let counting = Log::new(Bucket::over(&objects, move |verb, name| {
+        counted.fetch_add((verb == Verb::Put && name.starts_with("receivers")).into(), Relaxed);
+        Fate::PASS
+    }));
+    let (source, receiver) = (receivers.source(&log), receivers.start(&counting, 0).await);
+    receiver.append(plain("a")).await.unwrap();
+    keep_cutting(&source, 1, 4).await;
+    reports.store(0, Relaxed);
+    for _ in 0..70 {
+        receiver.append(plain("a")).await.unwrap();
+        cut(&source, 1).await;
+        sleep(CUT_INTERVAL).await;
+    }
+    assert_eq!(reports.load(Relaxed), 8);
+
+    receivers.lost_percent.store(100, Relaxed);
+    objects.delete(&"segments/000/000000000070".into()).await.unwrap();
+    assert_eq!(offsets(&cut(&source, 1).await), [71]);
+    sleep(etg_log::REPORT_INTERVAL_MAX).await;
+    assert_eq!(log.reported_ends().await.unwrap(), [71]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cut_has_what_a_receiver_has_acknowledged_that_started_since_the_last() {
     let ((log, _), receivers) = (in_memory().await, Receivers::new());
     let source = receivers.source(&log);
