@@ -336,7 +336,7 @@ plant refusing-receiver-is-ready a_receiver_gets_no_replies \
 
 file=log/src/pipeline.rs
 plant receiver-stays-unready 'a_receiver_gets_no_replies the_bucket_is_killed' \
-    'outcome.clone().err()' 'None'
+    'error.map(|error| (error.clone(), Instant::now() + PROBE_INTERVAL))' 'None'
 
 file=log/src/reporter.rs
 plant hung-request-is-no-fault hangs_for_seven_seconds \
@@ -344,7 +344,7 @@ plant hung-request-is-no-fault hangs_for_seven_seconds \
 
 file=log/src/writer.rs
 plant probe-writes-no-segment no_segment_can_be_written \
-    'self.write(&[Request::padding(bytes.min(PROBE_BYTES_MAX))], None).await' 'Ok(())'
+    'self.write_padding(bytes.min(PROBE_BYTES_MAX)).await' 'Ok(())'
 
 file=planner/src/watch.rs
 plant unwatched-time-is-no-outage 'a_whole_outage that_nobody_saw while_nobody_watches' \

@@ -7,7 +7,7 @@
 //! | Under 4,096 spans in that time, and no sender is held up | 600 ms |
 //! | More | 250 ms |
 //! | Four requests of one sender, or three large ones | 100 ms |
-//! | Ten requests of one sender | 50 ms |
+//! | Ten requests of one sender, or six while the last batch is unanswered | 50 ms |
 //! | Over 16 MiB in that time | As soon as there is that much |
 //!
 //! A rest saves up for a few short intervals, so sporadic requests are written at once. A sender is *held up* if it sends its next
@@ -54,7 +54,9 @@ const PRESSING_REQUESTS_MIN: usize = 4;
 /// Large ones take longer to write, and so stay in flight for longer.
 const PRESSING_LARGE_REQUESTS_MIN: usize = 3;
 const PRESSING_INTERVAL: Duration = Duration::from_millis(100);
-/// With so many, a Collector is.
+/// With so many, a Collector cannot wait until the batch before is answered.
+const URGENT_REQUESTS_MIN: usize = 6;
+/// With so many, a Collector is blocked.
 const BLOCKED_REQUESTS_MIN: usize = 10;
 const BLOCKED_INTERVAL: Duration = Duration::from_millis(50);
 /// A connection to a bucket moves this much in less than an interval.
@@ -233,7 +235,7 @@ impl Gatherer {
 
     /// When the batch should be written, unless it is empty.
     pub fn due(&self) -> Option<Instant> {
-        let (due, requests) = (self.due_for_upload()?, self.batch.by_sender.most);
+        let (due, requests) = (self.due_without_hurry()?, self.batch.by_sender.most);
         Some(match requests {
             _ if !self.pace.may_hurry || self.is_full() => due,
             BLOCKED_REQUESTS_MIN.. => due.min(self.taken_at + BLOCKED_INTERVAL),
@@ -244,8 +246,15 @@ impl Gatherer {
         })
     }
 
-    /// When the batch is to be uploaded although the writer is busy. That costs a further request, so it is not hurried.
-    pub fn due_for_upload(&self) -> Option<Instant> {
+    /// When the batch is due although an earlier one is unanswered. That costs further requests, so it is hurried only for a
+    /// sender that would otherwise soon be blocked.
+    pub fn due_beside_a_write(&self) -> Option<Instant> {
+        let due = self.due_without_hurry()?;
+        let is_urgent = self.pace.may_hurry && self.batch.by_sender.most >= URGENT_REQUESTS_MIN;
+        Some(if is_urgent { due.min(self.taken_at + BLOCKED_INTERVAL) } else { due })
+    }
+
+    fn due_without_hurry(&self) -> Option<Instant> {
         let since = self.batch.since()?;
         Some(if self.is_full() || self.batch.stored_bytes >= self.pace.due_bytes {
             since

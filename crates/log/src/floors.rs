@@ -165,6 +165,13 @@ impl Floors {
         self.marks.iter_mut().zip(&other.marks).for_each(|(own, &other)| *own = other.max(*own));
     }
 
+    pub fn check_unsealed(&self) -> Result<(), StoreError> {
+        match self.is_sealed {
+            true => Err(StoreError::Unavailable("its store is being finished".into())),
+            false => Ok(()),
+        }
+    }
+
     /// Whether anyone has ever joined `slot`.
     pub fn is_used(&self, slot: u32) -> bool {
         self.recorded.contains(&slot) || self.epochs.contains_key(&slot)

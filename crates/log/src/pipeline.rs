@@ -10,6 +10,9 @@
 //!                       [ upload, for 8 ]
 //! ```
 //!
+//! Nor does the writer wait while the claim of its last segment is [checked](crate::check). So a receiver can have several uploads,
+//! one segment and one check under way at once.
+//!
 //! An upload is nothing until a segment names it, so the log's invariants know nothing of uploads. If one fails, or is
 //! overtaken by so many others that it could be trimmed before its segment, the writer stores the bodies itself.
 
@@ -19,11 +22,12 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::batch::{Batch, Gatherer, Pace, Queued};
+use crate::check::{Check, Verdict};
 use crate::health::{Health, PAUSE_MIN};
 use crate::log::Log;
 use crate::segment::Upload;
@@ -37,6 +41,8 @@ const WRITE_TIMEOUT: Duration = Duration::from_secs(8);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(4);
 /// After a write has failed, the log is tried this often while no request comes.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// The size from which bodies are uploaded is meant for a bucket that answers within this time.
+const USUAL_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// So many batches may be uploading, or be waiting for the writer after that. The next one grows meanwhile.
 const UPLOADS_MAX: usize = 6;
 /// An upload may be overtaken by so many later batches.
@@ -46,7 +52,9 @@ const OVERTAKEN_MAX: u64 = 8;
 enum Done {
     Uploaded(Closed),
     /// The writer is free again. It has written a batch, or else has probed the log.
-    Written(Box<Writer>, Option<Closed>, Result<(), AppendError>),
+    Written(Box<Writer>, Option<Closed>, Result<Option<Check>, AppendError>),
+    /// The check of a batch's segment, which has taken this long.
+    Checked(Closed, Result<Verdict, AppendError>, Duration),
 }
 
 /// A batch that takes no more requests.
@@ -69,7 +77,11 @@ pub struct Pipeline {
     /// How the last write has failed, if it has, and when to probe the log.
     failure: Option<(AppendError, Instant)>,
     under_way: FuturesUnordered<BoxFuture<'static, Done>>,
-    uploaded: VecDeque<Closed>,
+    /// The closed batches that wait for the writer, as they have been uploaded or must be written again.
+    ready: VecDeque<Closed>,
+    is_checking: bool,
+    /// How long the last check has taken.
+    round_trip: Duration,
     /// For each closed batch that is not answered yet, when its oldest request came, and its [lingering](Batch::lingering).
     unanswered: BTreeMap<u64, (Instant, Duration)>,
     batches: u64,
@@ -93,7 +105,9 @@ impl Pipeline {
             writer: Some(Box::new(writer)),
             failure: None,
             under_way: FuturesUnordered::new(),
-            uploaded: VecDeque::new(),
+            ready: VecDeque::new(),
+            is_checking: false,
+            round_trip: Duration::ZERO,
             unanswered: BTreeMap::new(),
             batches: 0,
         }
@@ -137,14 +151,20 @@ impl Pipeline {
     /// When there is something to [start](Self::start), unless other work must end first.
     fn next_start(&self) -> Option<Instant> {
         if self.writer.is_none() {
-            let is_large = self.gatherer.batch.stored_bytes >= self.upload_bytes_min;
-            return self
-                .gatherer
-                .due_for_upload()
-                .filter(|_| is_large && self.unanswered.len() <= UPLOADS_MAX);
+            let is_wanted = self.is_worth_uploading() && self.unanswered.len() <= UPLOADS_MAX;
+            return self.gatherer.due_beside_a_write().filter(|_| is_wanted);
         }
-        let uploaded = self.uploaded.front().and_then(|it| it.batch.since());
-        uploaded.or(self.gatherer.due()).or(self.failure.as_ref().map(|it| it.1))
+        let ready = self.ready.front().and_then(|it| it.batch.since());
+        let due =
+            if self.is_checking { self.gatherer.due_beside_a_write() } else { self.gatherer.due() };
+        ready.or(due).or(self.failure.as_ref().map(|it| it.1))
+    }
+
+    /// An upload saves the writer the time that the bodies take, but each still takes it a round trip. On a slow bucket it is quicker
+    /// to put all that has come into one segment.
+    fn is_worth_uploading(&self) -> bool {
+        let slowness = self.round_trip.div_duration_f64(USUAL_ROUND_TRIP).max(1.0);
+        self.gatherer.batch.stored_bytes as f64 >= self.upload_bytes_min as f64 * slowness
     }
 
     fn start(&mut self) {
@@ -152,7 +172,7 @@ impl Pipeline {
             let closed = self.close().expect("a batch is due");
             return self.under_way.push(self.upload(closed).boxed());
         };
-        let closed = self.uploaded.pop_front().or_else(|| self.close());
+        let closed = self.ready.pop_front().or_else(|| self.close());
         let failure = self.failure.clone().map(|it| it.0);
         self.under_way.push(write(writer, closed, failure, self.health.clone()).boxed());
     }
@@ -185,14 +205,56 @@ impl Pipeline {
     }
 
     fn on_done(&mut self, done: Done) {
-        let (writer, closed, outcome) = match done {
-            Done::Uploaded(closed) => return self.uploaded.push_back(closed),
-            Done::Written(writer, closed, outcome) => (writer, closed, outcome),
-        };
-        self.health.set_room(writer.room());
-        self.writer = Some(writer);
-        self.failure = outcome.clone().err().map(|error| (error, Instant::now() + PROBE_INTERVAL));
-        let Some(Closed { number, closed_at, batch, .. }) = closed else { return };
+        match done {
+            Done::Uploaded(closed) => self.ready.push_back(closed),
+            Done::Written(writer, closed, outcome) => {
+                self.health.set_room(writer.room());
+                self.writer = Some(writer);
+                self.set_failure(outcome.as_ref().err());
+                match (closed, outcome) {
+                    (None, _) => {}
+                    (Some(closed), Ok(Some(check))) => {
+                        self.is_checking = true;
+                        self.under_way.push(self.check(closed, check).boxed());
+                    }
+                    (Some(closed), outcome) => self.answer(closed, outcome.map(drop)),
+                }
+            }
+            Done::Checked(closed, verdict, time) => {
+                (self.is_checking, self.round_trip) = (false, time);
+                self.timings.observe("check", time);
+                match verdict {
+                    Ok(Verdict::Counts(_)) => self.answer(closed, Ok(())),
+                    Ok(Verdict::Void) => self.ready.push_front(Closed { upload: None, ..closed }),
+                    Err(error) => {
+                        self.set_failure(Some(&error));
+                        self.answer(closed, Err(error));
+                    }
+                }
+            }
+        }
+    }
+
+    fn set_failure(&mut self, error: Option<&AppendError>) {
+        self.failure = error.map(|error| (error.clone(), Instant::now() + PROBE_INTERVAL));
+    }
+
+    /// Runs the `check` of the `closed` batch's segment, for as long as that is worth waiting for.
+    fn check(&self, closed: Closed, check: Check) -> impl Future<Output = Done> + use<> {
+        let health = self.health.clone();
+        async move {
+            let (began, sent) = (Instant::now(), health.running_time());
+            let verdict = attempt(&health, check.run()).await.unwrap_or(Ok(Verdict::Void));
+            health.end_check(verdict.as_ref().ok().and_then(Verdict::end));
+            if let Err(error) = &verdict {
+                health.on_outcome(&Err(error.clone()), sent);
+            }
+            Done::Checked(closed, verdict, began.elapsed())
+        }
+    }
+
+    fn answer(&mut self, closed: Closed, outcome: Result<(), AppendError>) {
+        let Closed { number, closed_at, batch, .. } = closed;
         self.unanswered.remove(&number);
         self.gatherer.on_answered(&batch, closed_at.elapsed());
         for queued in batch.queued {
@@ -232,25 +294,38 @@ async fn write(
         closed.as_ref().and_then(|it| it.upload).filter(|_| requests.len() == queued.count());
     let probed = failure.as_ref().filter(|_| closed.is_none());
     if probed.is_none() && requests.is_empty() {
-        return Done::Written(writer, closed, failure.map_or(Ok(()), Err));
+        return Done::Written(writer, closed, failure.map_or(Ok(None), Err));
     }
     health.begin_write();
     let (outcome, sent) = loop {
         let write = match probed {
-            Some(failure) => writer.probe(failure).left_future(),
+            Some(failure) => writer.probe(failure).map_ok(|()| None).left_future(),
             None => writer.write(&requests, upload.take()).right_future(),
         };
-        let (began, sent) = (Instant::now(), health.running_time());
-        let outcome = timeout(WRITE_TIMEOUT, health.while_reachable(write)).await;
-        let timed_out =
-            |_| Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")));
-        let outcome = outcome.unwrap_or_else(timed_out);
-        // Timeouts run out in a pause of this process, which says nothing about the log. Such a write is made again.
-        if outcome.is_ok() || health.resumed_at() <= Some(began + PAUSE_MIN) {
+        let sent = health.running_time();
+        if let Some(outcome) = attempt(&health, write).await {
             break (outcome, sent);
         }
     };
-    health.end_write(writer.written(), writer.proven_claim().filter(|_| outcome.is_ok()));
-    health.on_outcome(&outcome, sent);
+    let claim = writer.proven_claim().filter(|_| outcome.is_ok());
+    match outcome {
+        Ok(Some(_)) => health.begin_check(claim),
+        _ => health.end_write((!writer.is_ahead_of_check()).then(|| writer.written()), claim),
+    }
+    health.on_outcome(&outcome.as_ref().map(drop).map_err(Clone::clone), sent);
     Done::Written(writer, closed, outcome)
+}
+
+/// The outcome of a step of a write, or `None` if it has failed in a pause of this process. Timeouts run out in a pause, which
+/// says nothing about the log, so such a write is made again.
+async fn attempt<T>(
+    health: &Health,
+    step: impl Future<Output = Result<T, AppendError>>,
+) -> Option<Result<T, AppendError>> {
+    let began = Instant::now();
+    let outcome = timeout(WRITE_TIMEOUT, health.while_reachable(step)).await;
+    let timed_out =
+        |_| Err(AppendError::Unavailable(format!("a write took over {WRITE_TIMEOUT:?}")));
+    let outcome = outcome.unwrap_or_else(timed_out);
+    (outcome.is_ok() || health.resumed_at() <= Some(began + PAUSE_MIN)).then_some(outcome)
 }

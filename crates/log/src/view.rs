@@ -6,7 +6,9 @@
 
 use etg_core::ReceiverReport;
 use etg_store::StoreError;
+use tokio::time::Instant;
 
+use crate::damage::READ_TOGETHER_WITHIN;
 use crate::floors::Floors;
 use crate::log::Log;
 
@@ -32,6 +34,13 @@ impl View {
             Self::Whole => Floors::read(&log.objects).await,
             Self::Slot(slot) => Floors::read_slot(&log.objects, slot).await,
         }
+    }
+
+    /// As [`Self::floors`], but fails if the log is fenced off or has been replaced.
+    pub async fn floors_with_id(self, log: &Log) -> Result<Floors, StoreError> {
+        let began = Instant::now();
+        let (floors, ()) = futures::try_join!(self.floors(log), log.check_not_replaced())?;
+        if began.elapsed() < READ_TOGETHER_WITHIN { Ok(floors) } else { self.floors(log).await }
     }
 
     /// Reports that show who holds the slots in view, and how far those have been written. `floors` must have been read before.

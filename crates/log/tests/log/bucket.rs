@@ -59,6 +59,7 @@ type Judge = dyn Fn(Verb, &str) -> Fate + Send + Sync;
 pub struct Bucket {
     objects: InMemory,
     judge: Arc<Judge>,
+    upload_bytes_a_second: f64,
 }
 
 impl Bucket {
@@ -66,7 +67,16 @@ impl Bucket {
         objects: &InMemory,
         judge: impl Fn(Verb, &str) -> Fate + Send + Sync + 'static,
     ) -> Arc<Self> {
-        Arc::new(Self { objects: objects.clone(), judge: Arc::new(judge) })
+        Arc::new(Self {
+            objects: objects.clone(),
+            judge: Arc::new(judge),
+            upload_bytes_a_second: f64::INFINITY,
+        })
+    }
+
+    /// Makes each write take longer by the time of its upload.
+    pub fn uploading_at(&self, bytes_a_second: f64) -> Arc<Self> {
+        Arc::new(Self { upload_bytes_a_second: bytes_a_second, ..self.clone() })
     }
 
     async fn request<T: Send + 'static>(
@@ -100,8 +110,10 @@ impl Bucket {
 impl ObjectStore for Bucket {
     async fn put_opts(&self, name: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
         let (objects, path) = (self.objects.clone(), name.clone());
+        let upload = data.content_length() as f64 / self.upload_bytes_a_second;
         let put = move || async move { objects.put_opts(&path, data, how).await };
         let mut fate = (self.judge)(Verb::Put, name.as_ref());
+        fate.applied_after = fate.applied_after.map(|it| it + Duration::from_secs_f64(upload));
         if let Answer::Hedged(delay) = fate.answer {
             let copy = put.clone();
             tokio::spawn(sleep(delay).then(|()| copy()));

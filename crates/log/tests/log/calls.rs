@@ -24,7 +24,7 @@ const CUT_INTERVAL: Duration = Duration::from_millis(400);
 
 /// The receivers of one log, and the network to them.
 #[derive(Debug)]
-struct Receivers {
+pub struct Receivers {
     began: Instant,
     appenders: Mutex<BTreeMap<u64, Appender>>,
     /// This percentage of their answers is lost.
@@ -43,7 +43,7 @@ impl Caller for Receivers {
 }
 
 impl Receivers {
-    fn new() -> Arc<Self> {
+    pub fn new() -> Arc<Self> {
         Arc::new(Self {
             began: Instant::now(),
             appenders: Mutex::default(),
@@ -52,18 +52,22 @@ impl Receivers {
     }
 
     /// Starts a receiver. It takes any earlier one with this `id` for dead, and so takes that one's slot.
-    async fn start(&self, log: &Log, id: u32) -> Appender {
+    pub async fn start(&self, log: &Log, id: u32) -> Appender {
         self.start_limited(log, id, u64::MAX).await
     }
 
     async fn start_limited(&self, log: &Log, id: u32, log_bytes_max: u64) -> Appender {
-        sleep(Duration::from_millis(10)).await;
         let limits = AppendLimits {
             log_bytes_max,
             write_interval: Some(Duration::ZERO),
             upload_bytes_min: 1,
             ..AppendLimits::default()
         };
+        self.start_with(log, id, limits).await
+    }
+
+    pub async fn start_with(&self, log: &Log, id: u32, limits: AppendLimits) -> Appender {
+        sleep(Duration::from_millis(10)).await;
         let (appender, elapsed) = (log.appender(id, limits), self.began.elapsed());
         let now = (
             SystemTime::UNIX_EPOCH + elapsed,
@@ -79,24 +83,24 @@ impl Receivers {
         appender
     }
 
-    fn source(self: &Arc<Self>, log: &Log) -> LogSource {
+    pub fn source(self: &Arc<Self>, log: &Log) -> LogSource {
         log.source(Ending::Never).asking(self.clone())
     }
 }
 
 /// Asks for the ends of so many slots.
-async fn cut(source: &LogSource, slots: u32) -> Ends {
+pub async fn cut(source: &LogSource, slots: u32) -> Ends {
     source.ends(&Vec::from_iter((0..slots).map(StreamId))).await.unwrap()
 }
 
-async fn keep_cutting(source: &LogSource, slots: u32, seconds: u64) {
+pub async fn keep_cutting(source: &LogSource, slots: u32, seconds: u64) {
     for _ in 0..seconds * 1000 / CUT_INTERVAL.as_millis() as u64 {
         cut(source, slots).await;
         sleep(CUT_INTERVAL).await;
     }
 }
 
-fn offsets(ends: &Ends) -> Vec<u64> {
+pub fn offsets(ends: &Ends) -> Vec<u64> {
     ends.ends.iter().map(|it| it.as_ref().unwrap().offset).collect()
 }
 

@@ -5,6 +5,7 @@ mod bucket;
 mod calls;
 mod common;
 mod indexes;
+mod overlap;
 mod pace;
 mod reading;
 mod slots;
