@@ -9,3 +9,4 @@ mod overlap;
 mod pace;
 mod reading;
 mod slots;
+mod slow_bucket;

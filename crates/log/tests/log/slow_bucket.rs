@@ -1,0 +1,75 @@
+//! How a receiver tells a slow bucket from one that is gone.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
+
+use etg_log::{AppendError, AppendLimits, Log, Request};
+use futures::future::{join_all, select};
+use tokio::time::{Instant, sleep};
+
+use crate::bucket::{Bucket, Fate};
+use crate::calls::{Receivers, keep_cutting};
+use crate::common::{in_memory, plain};
+
+/// The time between two requests in milliseconds, and the spans of each: a busy, a light and a sporadic load.
+const LOADS: [(u64, usize); 4] = [(50, 1000), (50, 1), (410, 1), (4_130, 1)];
+
+/// Sends 30 s of a load to a resting receiver, whose bucket takes `delay` for each request in the `slow` time and otherwise 20 ms.
+/// Returns when each request was sent, how long its answer took, and that answer.
+async fn send(
+    (gap_millis, spans): (u64, usize),
+    slow: Range<Duration>,
+    delay: Duration,
+) -> Vec<(Duration, Duration, Result<(), AppendError>)> {
+    let ((log, objects), receivers, began) = (in_memory().await, Receivers::new(), Instant::now());
+    let bucket = Bucket::over(&objects, move |_, _| {
+        Fate::after(if slow.contains(&began.elapsed()) { delay } else { Duration::from_millis(20) })
+    });
+    let receiver = receivers.start_with(&Log::new(bucket), 0, AppendLimits::default()).await;
+    let request = async |number: u64| {
+        sleep(Duration::from_millis(number * gap_millis)).await;
+        let sent = began.elapsed();
+        // A new connection each time, so that no sender seems to wait for its last answer.
+        let connection = etg_core::ConnectionId(number as u32);
+        let outcome = receiver.append(Request { spans, connection, ..plain("a") }).await;
+        (sent, began.elapsed() - sent, outcome)
+    };
+    let (source, requests) =
+        (receivers.source(&log), join_all((0..30_000 / gap_millis).map(request)));
+    match select(pin!(requests), pin!(keep_cutting(&source, 1, 60))).await {
+        futures::future::Either::Left((answers, _)) => answers,
+        futures::future::Either::Right(_) => panic!("a request has had no answer"),
+    }
+}
+
+/// The times at which the trouble begins, spread over the phases of ticks and writes.
+fn onsets() -> impl Iterator<Item = Duration> {
+    (0..12).map(|it| Duration::from_millis(10_000 + 310 * it))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_takes_a_second_makes_a_receiver_refuse_nothing() {
+    for (load, onset) in LOADS.into_iter().flat_map(|load| onsets().map(move |it| (load, it))) {
+        let slow = onset..onset + Duration::from_secs(12);
+        for (sent, took, outcome) in send(load, slow, Duration::from_millis(1_050)).await {
+            assert!(
+                outcome.is_ok() && took < Duration::from_secs(4),
+                "{load:?} from {onset:?}, sent at {sent:?}: {outcome:?} after {took:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_hangs_makes_it_refuse_within_two_seconds() {
+    for (load, onset) in LOADS.into_iter().flat_map(|load| onsets().map(move |it| (load, it))) {
+        let answers = send(load, onset..Duration::MAX, Duration::from_secs(3600)).await;
+        for (sent, took, outcome) in answers.into_iter().filter(|it| it.0 >= onset) {
+            assert!(
+                outcome.is_err() && took <= Duration::from_millis(1_950),
+                "{load:?} from {onset:?}, sent at {sent:?}: {outcome:?} after {took:?}"
+            );
+        }
+    }
+}
