@@ -26,7 +26,7 @@ use crate::objects::written_by_newer_release;
 use crate::one_step::OneStep;
 use crate::segment::{self, Entry, HEADER_BYTES_MAX, Header};
 
-/// No extent is larger, but for the start of a segment in a large cache.
+/// No extent is larger, but for the start of a segment and for a page in a large cache.
 pub const FETCH_BYTES_MAX: usize = OneStep::STORED_BYTES_MAX;
 /// How many segments are fetched from at once.
 pub const SEGMENTS_AT_ONCE: usize = 128;
@@ -42,6 +42,13 @@ const SMALL_SEGMENTS_MIN: usize = 1024;
 const PAGE_BYTES: usize = 1 << 20;
 /// A cache that has no room for so many pages has smaller ones.
 const PAGES_MIN: usize = 128;
+/// Some shard soon wants nearly every request of a recent segment, so its pages are this many times as large. Older ones are
+/// searched for a few requests, and large pages of them would flush the cache.
+const RECENT_PAGE_FACTOR: u32 = 4;
+/// So many of a slot's newest segments are recent. A busy receiver writes them in 10 to 20 s.
+const RECENT_SEGMENTS: Offset = 100;
+/// A smaller cache has no room for the large pages of the few seconds over which the shards' pulls are spread.
+const LARGE_PAGES_CACHE_BYTES_MIN: usize = 96 << 20;
 /// A pull that wants so many requests of one block is no search for a few, so the next segments will be wanted too.
 const DENSE_REQUESTS_MIN: usize = 6;
 /// The start of a segment has this size until a header of its slot was read.
@@ -81,6 +88,8 @@ struct State {
     extents: Fifo<ExtentKey, Arc<Extent>>,
     /// For each slot, how large the start of its next segment should be, going by the last ones.
     start_bytes: Vec<usize>,
+    /// For each slot, the highest segment whose header has been read.
+    newest: BTreeMap<u32, Offset>,
     /// How large the next segment's header should be, in any slot.
     header_bytes: usize,
     /// The segment whose successors were last read ahead.
@@ -152,6 +161,7 @@ impl SegmentCache {
             headers: Fifo::new(bytes_max / 8),
             extents: Fifo::new(bytes_max / 8 * 5),
             start_bytes: vec![0; SLOTS_MAX as usize],
+            newest: BTreeMap::new(),
             header_bytes: FIRST_START_BYTES,
             read_ahead_of: None,
         };
@@ -171,12 +181,15 @@ impl SegmentCache {
         }
     }
 
-    fn page_bytes(&self) -> u32 {
-        if self.log.is_billed() {
-            (self.bytes_max / PAGES_MIN).clamp(1, PAGE_BYTES) as u32
-        } else {
-            1
+    fn page_bytes(&self, (slot, segment): SegmentId) -> u32 {
+        if !self.log.is_billed() {
+            return 1;
         }
+        let newest = self.state.lock().unwrap().newest.get(&slot).copied().unwrap_or(0);
+        let is_large = self.bytes_max >= LARGE_PAGES_CACHE_BYTES_MIN
+            && newest.saturating_sub(segment) < RECENT_SEGMENTS;
+        let bytes = (self.bytes_max / PAGES_MIN).clamp(1, PAGE_BYTES) as u32;
+        if is_large { bytes * RECENT_PAGE_FACTOR } else { bytes }
     }
 
     /// The start of a segment of up to this size is all of it.
@@ -224,6 +237,8 @@ impl SegmentCache {
         if let Some(usual) = state.start_bytes.get_mut(segment.0 as usize) {
             *usual = (start_bytes + start_bytes / 4).max(*usual - *usual / 16);
         }
+        let newest = state.newest.entry(segment.0).or_default();
+        *newest = segment.1.max(*newest);
         state.header_bytes = (2 * header.bytes()).max(state.header_bytes - state.header_bytes / 16);
         state.headers.insert(
             segment,
@@ -366,9 +381,10 @@ impl SegmentCache {
         later: impl Iterator<Item = (StreamId, Cursor)>,
     ) {
         let body = |(stream, at): (StreamId, Cursor)| {
-            let header = self.header((stream.0, at.offset))?;
+            let segment = (stream.0, at.offset);
+            let header = self.header(segment)?;
             let entry = header.entries_from(at.skip_bytes).first()?;
-            Some(((stream.0, at.offset), page_of(&header, entry, self.page_bytes())))
+            Some((segment, page_of(&header, entry, self.page_bytes(segment))))
         };
         let extent = |record| body(record).and_then(|(segment, range)| self.find(segment, &range));
         if next.iter().all(|&it| extent(it).is_some_and(|it| it.bytes.initialized())) {
@@ -419,12 +435,14 @@ impl SegmentCache {
         );
         drop(state);
         let pages = later.iter().flat_map(|(segment, header)| {
-            let pages = header.entries.chunk_by(|a, b| {
-                a.body.start / self.page_bytes() == b.body.start / self.page_bytes()
-            });
-            pages.map(|page| (*segment, page_of(header, &page[0], self.page_bytes())))
+            let bytes = self.page_bytes(*segment);
+            let number = move |entry: &Entry| page_number(header, entry, bytes);
+            let pages = header.entries.chunk_by(move |a, b| number(a) == number(b));
+            pages.map(move |page| (*segment, page_of(header, &page[0], bytes)))
         });
         // Late errors have pulls go on at four places of the log at once.
+        // Finding a page's size takes the lock that `extents` holds.
+        let pages = Vec::from_iter(pages).into_iter();
         let (cache, extents) = (self.clone(), self.extents(pages, self.bytes_max / 12));
         tokio::spawn(async move { cache.prefetch(&extents).await });
     }
@@ -445,13 +463,18 @@ impl SegmentCache {
     }
 }
 
+fn page_number(header: &Header, entry: &Entry, page_bytes: u32) -> u32 {
+    (entry.body.start - header.entries[0].body.start) / page_bytes
+}
+
 /// The bodies that start in the same page of `page_bytes` as that of `entry`, unless one extent cannot have them.
 fn page_of(header: &Header, entry: &Entry, page_bytes: u32) -> Range<u32> {
-    let (entries, page) = (&header.entries, |it: &Entry| it.body.start / page_bytes);
+    let (entries, page) = (&header.entries, |it: &Entry| page_number(header, it, page_bytes));
     let first = &entries[entries.partition_point(|it| page(it) < page(entry))];
     let last = &entries[entries.partition_point(|it| page(it) <= page(entry)) - 1];
     let bodies = first.body.start..last.body.end;
-    if bodies.len() <= FETCH_BYTES_MAX { bodies } else { first_piece(entry) }
+    let bytes_max = FETCH_BYTES_MAX.max(page_bytes as usize + PAGE_BYTES);
+    if bodies.len() <= bytes_max { bodies } else { first_piece(entry) }
 }
 
 /// As much of a request's body as one extent can have.

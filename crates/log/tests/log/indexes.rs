@@ -7,7 +7,9 @@ use std::time::Duration;
 use etg_core::{Block, IndexRequest};
 use etg_index::RecordIndex;
 use etg_log::{Compression, Log, Request, encode_index};
-use etg_source::{BlockReader, Change, Ending, NewBlock, ReaderLimits, SourceError, WantedSpans};
+use etg_source::{
+    BlockReader, Change, Ending, NewBlock, ReaderLimits, Source, SourceError, WantedSpans,
+};
 use etg_span::{Format, Rules, Secret, TraceKey};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
@@ -16,7 +18,7 @@ use object_store::memory::InMemory;
 use tokio::time::Instant;
 
 use crate::bucket::{Bucket, Fate, Verb};
-use crate::common::{COMPRESSIONS, appender, compressed, in_folder, in_memory};
+use crate::common::{COMPRESSIONS, appender, compressed, in_folder, in_memory, observed};
 
 const SECRET: Secret = Secret(7);
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -253,4 +255,34 @@ async fn a_thin_sample_finds_its_spans_in_the_records_that_were_opened_for_faile
         }
     }
     assert!(sampled > 10);
+}
+
+/// Each segment has five requests of 700 kB, and each request is pulled by another shard.
+#[tokio::test(start_paused = true)]
+async fn the_bodies_of_a_recent_segment_take_one_request_and_an_old_one_is_read_in_part() {
+    const BODY_BYTES: u32 = 700_000;
+    let (log, objects) = in_memory().await;
+    let writer = appender(&log, 0, u64::MAX);
+    for segment in 0..120 {
+        let bytes = if [0, 119].contains(&segment) { BODY_BYTES as usize } else { 1 };
+        let append = |_| writer.append(compressed(&vec![0; bytes], Compression::None));
+        try_join_all((0..5).map(append)).await.unwrap();
+    }
+    assert_eq!(log.extents().await.unwrap()[0].end, 120);
+    let (log, requests) = observed(&objects);
+    let mut source = log.source(Ending::Never);
+    source.make_own_cache(128 << 20);
+    let all = Interval { stream: StreamId(0), from: Cursor::at(0), until: StreamEnd::at(120) };
+    source.prefetch_indexes(&[all]).await;
+    let pull = async |segment, request: u32| {
+        let at = Cursor { skip_bytes: request * (BODY_BYTES + 4), ..Cursor::at(segment) };
+        source.prefetch_records(&[(StreamId(0), at)], &mut std::iter::empty()).await;
+    };
+    requests.lock().unwrap().clear();
+    for request in 0..5 {
+        pull(119, request).await;
+    }
+    pull(0, 2).await;
+    let bytes = [5, 1].map(|count| Verb::Get { bytes: count * u64::from(BODY_BYTES) });
+    assert_eq!(*requests.lock().unwrap(), bytes);
 }
