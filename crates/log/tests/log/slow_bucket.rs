@@ -15,16 +15,22 @@ use crate::common::{in_memory, plain};
 /// The time between two requests in milliseconds, and the spans of each: a busy, a light and a sporadic load.
 const LOADS: [(u64, usize); 4] = [(50, 1000), (50, 1), (410, 1), (4_130, 1)];
 
-/// Sends 30 s of a load to a resting receiver, whose bucket takes `delay` for each request in the `slow` time and otherwise 20 ms.
+const REFUSED_WITHIN: Duration = Duration::from_millis(1_950);
+
+/// Sends 30 s of a load to a resting receiver, whose bucket takes some `delay` for each request in the `slow` time and otherwise 20 ms.
 /// Returns when each request was sent, how long its answer took, and that answer.
 async fn send(
     (gap_millis, spans): (u64, usize),
     slow: Range<Duration>,
-    delay: Duration,
+    delay: fn(Duration) -> Duration,
 ) -> Vec<(Duration, Duration, Result<(), AppendError>)> {
     let ((log, objects), receivers, began) = (in_memory().await, Receivers::new(), Instant::now());
     let bucket = Bucket::over(&objects, move |_, _| {
-        Fate::after(if slow.contains(&began.elapsed()) { delay } else { Duration::from_millis(20) })
+        Fate::after(if slow.contains(&began.elapsed()) {
+            delay(began.elapsed() - slow.start)
+        } else {
+            Duration::from_millis(20)
+        })
     });
     let receiver = receivers.start_with(&Log::new(bucket), 0, AppendLimits::default()).await;
     let request = async |number: u64| {
@@ -52,7 +58,7 @@ fn onsets() -> impl Iterator<Item = Duration> {
 async fn a_bucket_that_takes_a_second_makes_a_receiver_refuse_nothing() {
     for (load, onset) in LOADS.into_iter().flat_map(|load| onsets().map(move |it| (load, it))) {
         let slow = onset..onset + Duration::from_secs(12);
-        for (sent, took, outcome) in send(load, slow, Duration::from_millis(1_050)).await {
+        for (sent, took, outcome) in send(load, slow, |_| Duration::from_millis(1_050)).await {
             assert!(
                 outcome.is_ok() && took < Duration::from_secs(4),
                 "{load:?} from {onset:?}, sent at {sent:?}: {outcome:?} after {took:?}"
@@ -61,13 +67,43 @@ async fn a_bucket_that_takes_a_second_makes_a_receiver_refuse_nothing() {
     }
 }
 
+/// Requests take 0.3 to 2.3 s. For the first 3 s they take 0.8 s, as nothing tells a first write of 2 s from an outage.
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_that_has_become_slow_and_uneven() {
+    for load in LOADS {
+        fastrand::seed(1);
+        let delay = |slow_for| match slow_for < Duration::from_secs(3) {
+            true => Duration::from_millis(800),
+            false => Duration::from_millis(fastrand::u64(300..2_300)),
+        };
+        for (sent, _, outcome) in send(load, Duration::from_secs(8)..Duration::MAX, delay).await {
+            assert_eq!(outcome, Ok(()), "{load:?}, sent at {sent:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_bucket_that_then_hangs_makes_it_refuse_within_two_seconds() {
+    let delay =
+        |slow_for: Duration| Duration::from_secs(if slow_for.as_secs() < 8 { 1 } else { 3600 });
+    for load in LOADS {
+        let answers = send(load, Duration::from_secs(8)..Duration::MAX, delay).await;
+        for (sent, took, outcome) in answers.into_iter().filter(|it| it.0.as_secs() >= 16) {
+            assert!(
+                outcome.is_err() && took <= REFUSED_WITHIN,
+                "{load:?}, sent at {sent:?}: {took:?}"
+            );
+        }
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_bucket_that_hangs_makes_it_refuse_within_two_seconds() {
     for (load, onset) in LOADS.into_iter().flat_map(|load| onsets().map(move |it| (load, it))) {
-        let answers = send(load, onset..Duration::MAX, Duration::from_secs(3600)).await;
+        let answers = send(load, onset..Duration::MAX, |_| Duration::from_secs(3600)).await;
         for (sent, took, outcome) in answers.into_iter().filter(|it| it.0 >= onset) {
             assert!(
-                outcome.is_err() && took <= Duration::from_millis(1_950),
+                outcome.is_err() && took <= REFUSED_WITHIN,
                 "{load:?} from {onset:?}, sent at {sent:?}: {outcome:?} after {took:?}"
             );
         }
