@@ -15,6 +15,7 @@ use tokio::sync::oneshot;
 use crate::claims;
 use crate::floors::Mark;
 use crate::log::Log;
+use crate::objects::race;
 use crate::view::View;
 use crate::writer::AppendError;
 
@@ -25,6 +26,7 @@ pub struct Check {
     holder: u64,
     /// The slot's end with that segment.
     end: SlotEnd,
+    copies: usize,
     passed: oneshot::Sender<()>,
 }
 
@@ -54,18 +56,20 @@ impl Verdict {
 }
 
 impl Check {
-    /// The check of the segment between `at` and `end`, which the process `holder` has written under `claim`.
+    /// The check of the segment between `at` and `end`, which the process `holder` has written under `claim`. It sends so many
+    /// `copies` of its reads at once.
     pub fn new(
         log: Log,
         (claim, holder): (SlotClaim, u64),
         (at, end): (Mark, SlotEnd),
+        copies: usize,
     ) -> (Self, Unchecked) {
         let (sender, passed) = oneshot::channel();
-        (Self { log, claim, holder, end, passed: sender }, Unchecked { at, end, passed })
+        (Self { log, claim, holder, end, copies, passed: sender }, Unchecked { at, end, passed })
     }
 
     pub async fn run(self) -> Result<Verdict, AppendError> {
-        if claims::stands(&self.log.objects, self.claim, self.holder).await? {
+        if race(self.copies, || claims::stands(&self.log.objects, self.claim, self.holder)).await? {
             _ = self.passed.send(());
             return Ok(Verdict::Counts(self.end));
         }

@@ -297,6 +297,7 @@ async fn write(
         return Done::Written(writer, closed, failure.map_or(Ok(None), Err));
     }
     health.begin_write();
+    writer.set_bucket_slow(health.notes().is_bucket_slow());
     let (outcome, sent) = loop {
         let write = match probed {
             Some(failure) => writer.probe(failure).map_ok(|()| None).left_future(),

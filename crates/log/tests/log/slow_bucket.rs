@@ -15,6 +15,7 @@ use crate::common::{in_memory, plain};
 /// The time between two requests in milliseconds, and the spans of each: a busy, a light and a sporadic load.
 const LOADS: [(u64, usize); 4] = [(50, 1000), (50, 1), (410, 1), (4_130, 1)];
 
+const COLLECTOR_TIMEOUT: Duration = Duration::from_secs(5);
 const REFUSED_WITHIN: Duration = Duration::from_millis(1_950);
 
 /// Sends 30 s of a load to a resting receiver, whose bucket takes some `delay` for each request in the `slow` time and otherwise 20 ms.
@@ -69,15 +70,19 @@ async fn a_bucket_that_takes_a_second_makes_a_receiver_refuse_nothing() {
 
 /// Requests take 0.3 to 2.3 s. For the first 3 s they take 0.8 s, as nothing tells a first write of 2 s from an outage.
 #[tokio::test(start_paused = true)]
-async fn nor_does_one_that_has_become_slow_and_uneven() {
+async fn a_slow_and_uneven_bucket_makes_no_request_fail_or_time_out() {
     for load in LOADS {
         fastrand::seed(1);
         let delay = |slow_for| match slow_for < Duration::from_secs(3) {
             true => Duration::from_millis(800),
             false => Duration::from_millis(fastrand::u64(300..2_300)),
         };
-        for (sent, _, outcome) in send(load, Duration::from_secs(8)..Duration::MAX, delay).await {
-            assert_eq!(outcome, Ok(()), "{load:?}, sent at {sent:?}");
+        for (sent, took, outcome) in send(load, Duration::from_secs(8)..Duration::MAX, delay).await
+        {
+            assert!(
+                outcome.is_ok() && took < COLLECTOR_TIMEOUT,
+                "{load:?}, sent at {sent:?}: {outcome:?} after {took:?}"
+            );
         }
     }
 }
