@@ -52,7 +52,7 @@ const OVERTAKEN_MAX: u64 = 8;
 enum Done {
     Uploaded(Closed),
     /// The writer is free again. It has written a batch, or else has probed the log.
-    Written(Box<Writer>, Option<Closed>, Result<Option<Check>, AppendError>),
+    Written(Box<Writer>, Option<Closed>, Result<Option<Box<Check>>, AppendError>),
     /// The check of a batch's segment, which has taken this long.
     Checked(Closed, Result<Verdict, AppendError>, Duration),
 }
@@ -215,7 +215,7 @@ impl Pipeline {
                     (None, _) => {}
                     (Some(closed), Ok(Some(check))) => {
                         self.is_checking = true;
-                        self.under_way.push(self.check(closed, check).boxed());
+                        self.under_way.push(self.check(closed, *check).boxed());
                     }
                     (Some(closed), outcome) => self.answer(closed, outcome.map(drop)),
                 }
@@ -314,7 +314,7 @@ async fn write(
         _ => health.end_write((!writer.is_ahead_of_check()).then(|| writer.written()), claim),
     }
     health.on_outcome(&outcome.as_ref().map(drop).map_err(Clone::clone), sent);
-    Done::Written(writer, closed, outcome)
+    Done::Written(writer, closed, outcome.map(|check| check.map(Box::new)))
 }
 
 /// The outcome of a step of a write, or `None` if it has failed in a pause of this process. Timeouts run out in a pause, which
