@@ -1185,3 +1185,8 @@ The outside check S54 truncated and replaced a followed file under a reach in ti
 
 `render` in `deploy.rs` demanded that `etg check` count the collectors and the assemblers in the chart's configuration. That has no lists any more. It now demands the same numbers of the StatefulSets, and that each pod advertises its address. `each_exporter_has_its_own_route_…` also expects the two flags by which added pods divide an export.
 The unit tests of exporters' shares have moved to `team.rs` unchanged, and the planted bugs in `leadership.rs`, `accept_gap` and `up` follow their code.
+
+## Routing and tenants, by an independent check
+
+- `query/src/follow/tests.rs` and the test of provisional groups only follow new signatures, and are as strict. The simulator's OTLP seeds gain an attribute and a checker, and lose none.
+- `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…` was expected to fail, and compared the numbers of stored and sent spans. It now compares their IDs, and lets a span come twice, which the fix needs and the manual says. That change has had no independent reading.

@@ -25,10 +25,15 @@ Letting a new bucket begin as full as the one that it replaces, as Space-Saving 
 
 **What remains.** Each leak may be ahead by 30 spans, however many there are. Beyond 512 in one shard, some may pass.
 
-**If a sampled trace fails after it has lost late records so**, its error trace is exported without those spans, as they count as sent. An independent check found that by reading.
-The test that is expected to fail is `an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace`. These fixes were weighed on paper:
+**If a sampled trace fails after it has lost late records so**, its error trace was exported without those spans, as they counted as sent. An independent check found that by reading.
+The backend had 5,000 of 5,010 spans in the test `an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace`. The options were:
 
-| Option | What it lacks |
+| Option | Judgement |
 |---|---|
 | Treat the sampled trace as never exported | The backend gets its other spans twice. And the limit then judges the error trace anew, and may leave out the error itself |
-| Remember with each late span whether it was exported | It is exact. But an error trace that continues a sampled one is never refused, so all that a leak was denied would pass at once |
+| Remember with each late span whether it was exported | It is exact, but changes every lookup of copies. Not built |
+| **Remember for each sampled trace that some late record was left out, and then mark no span of its error trace as repeated** | Chosen. The error trace still follows the sampled one and is never refused. The backend gets the other spans twice |
+
+The flag is part of the trace's `Routing`. Renewals repeat it, but a late record need not renew its trace, so the first one that is left out writes a record of its own.
+
+**Cost.** What such a trace was denied passes at once when it fails. That happens once for each trace, and its tenant is charged for it.

@@ -12,12 +12,14 @@ pub struct Routing {
     pub exported_in: Option<WindowId>,
     /// The last window that is known to have output spans of the trace. The record of a release implies its own.
     pub output_in: Option<WindowId>,
+    /// The trace is sampled, and the limit on exports has left out a late record of it. If it fails, all its spans are sent again.
+    pub has_unsent_spans: bool,
 }
 
 impl Routing {
     /// That of a trace which is released with these `notes`.
     pub fn of_release(notes: &TraceNotes) -> Self {
-        Self { tenant: notes.tenant.clone(), exported_in: notes.exported_in, output_in: None }
+        Self { tenant: notes.tenant.clone(), exported_in: notes.exported_in, ..Self::default() }
     }
 
     /// The same after a `window` that has output a late record, if there was one.
@@ -31,11 +33,12 @@ impl Routing {
         self.tenant = std::mem::take(&mut self.tenant).max(other.tenant);
         self.exported_in = self.exported_in.max(other.exported_in);
         self.output_in = self.output_in.max(other.output_in);
+        self.has_unsent_spans |= other.has_unsent_spans;
     }
 
     /// The notes of a late record with which exporters do this.
     pub fn late_notes(&self, export: Export) -> TraceNotes {
-        let Self { tenant, exported_in, output_in } = self.clone();
+        let Self { tenant, exported_in, output_in, .. } = self.clone();
         TraceNotes { export, tenant, exported_in, output_in, ..TraceNotes::default() }
     }
 }
