@@ -36,6 +36,17 @@ If all of a trace's resources name one tenant, no span is decoded for it. Resour
 Demand is averaged over 10 s, which is two of the SDKs' batches.
 **Costs.** Each tenant has the least credit of a limit of its own, so many tenants that all begin a flood together pass more at first. Traffic within about 5% of the whole limit can be thinned a little, as the allotments trail the demand.
 
+An independent check ran 300 preview environments at a limit of 1,000 spans a second. They exported 1,576 a second in the first minute. A quiet production that came after them shared the one further part with 44 of them, and exported none of its 10 traces.
+
+## A backend that refuses one tenant
+
+An independent check had a backend refuse twelve tenants and accept two that began 4 s later. After 400, 429, 500 or 503, all 426 traces of those two came within 6 s. Two answers let none through:
+
+| Answer | Cause | Fix |
+|---|---|---|
+| 401 | Nothing had been accepted yet, so the exporter took the address for wrong, and exited | Such an answer is a plain failure if requests name tenants |
+| 429 with `Retry-After` | Each batch began a pause for all | Each tenant has its own pause, during which its attempts fail without a request. So its traces are set aside as after any other refusal |
+
 ## Two regions
 
 A store cannot know that a healthy half has failed elsewhere. A protocol between stores was left for later. The recipe uses only exporters, and ends because a store drops the spans that it already has.

@@ -10,7 +10,7 @@ use futures::{StreamExt, stream};
 use http::{HeaderMap, HeaderName};
 
 use super::outcome::Outcome;
-use super::pause::Pause;
+use super::pause::{Pause, TenantPauses};
 use super::target::{Protocol, Target};
 use super::{grpc, http as over_http, tenant_header};
 use crate::ExportError;
@@ -27,6 +27,8 @@ pub struct Client {
     pub transport: Transport,
     /// What the answers to the [attempts](Self::attempt) of this client and its clones have asked for.
     pub pause: Pause,
+    /// These take the place of `pause` if requests name their tenants, so that a throttled tenant keeps no other back.
+    tenant_pauses: TenantPauses,
     /// Whether any of those attempts was accepted.
     pub has_accepted: Arc<AtomicBool>,
     stall_time: Duration,
@@ -64,6 +66,7 @@ impl Client {
         Ok(Self {
             transport,
             pause: Pause::default(),
+            tenant_pauses: TenantPauses::default(),
             has_accepted: Arc::default(),
             stall_time: STALL_TIME.min(target.timeout),
             tenant_header: target.tenant_header.clone(),
@@ -95,9 +98,10 @@ impl Client {
             Transport::Http(client) => client.send(body, HeaderMap::from_iter(header)).await,
         };
         match outcome {
-            // Any sender can name a tenant that the backend does not know, and that must not stop the others.
+            // Any sender can name a tenant that the backend does not know, and that must not stop the others, even if
+            // nothing was accepted yet.
             Outcome::Refused(reason) if self.names_tenants() => {
-                Outcome::Foreign(format!("{reason}, for the tenant {:?}", tenant.name()))
+                Outcome::Failed(format!("{reason}, for the tenant {:?}", tenant.name()))
             }
             outcome => outcome,
         }
@@ -121,12 +125,21 @@ impl Client {
         attempts
     }
 
-    /// As [`Self::send`], but it also notes a pause, and tells whether the request has stalled.
+    /// As [`Self::send`], but it also notes a pause, and tells whether the request has stalled. During a pause of the `tenant`,
+    /// the attempt fails without a request.
     pub async fn attempt(&mut self, body: Bytes, tenant: &Tenant) -> Attempt {
-        let began = Instant::now();
+        let (began, after) = (Instant::now(), self.tenant_pauses.remaining(tenant));
+        if !after.is_zero() {
+            let reason = format!("with a request to pause the tenant {:?}", tenant.name());
+            return Attempt { outcome: Outcome::Retry { after, reason }, has_stalled: false };
+        }
         let outcome = self.send(body, tenant).await;
-        if let Outcome::Retry { after, .. } = outcome {
-            self.pause.extend(after);
+        match outcome {
+            Outcome::Retry { after, .. } if self.names_tenants() => {
+                self.tenant_pauses.extend(tenant, after);
+            }
+            Outcome::Retry { after, .. } => self.pause.extend(after),
+            _ => {}
         }
         self.has_accepted.fetch_or(outcome.failure().is_none(), Relaxed);
         let has_stalled = began.elapsed() >= self.stall_time

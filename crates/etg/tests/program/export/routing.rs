@@ -232,6 +232,26 @@ fn a_tenant_that_the_backend_refuses_keeps_no_other_back_and_is_sent_under_its_n
 }
 
 #[test]
+fn an_unknown_or_throttled_tenant_that_comes_first_keeps_no_other_back() {
+    for refusal in [Answer::Unauthenticated, Answer::Ban] {
+        let world = World::new(1);
+        send(&world, &[spans(["unknown", "web"], 1..2, 1..2, ERROR)]);
+        let mut up = world.up_live(IN_TIME);
+        await_stored(&world, &mut up, "", 1);
+        let picky = Receiver::start(move |_, spans| match spans.contains_key(&trace_id(1)) {
+            true => refusal,
+            false => Answer::Accept,
+        });
+        let mut export = otlp::export(&world, &picky, "http", "--tenant-header x-tenant");
+        export.runs_until("the refusal", || !picky.calls().is_empty());
+        send(&world, &[spans(["prod", "web"], 2..3, 1..2, ERROR)]);
+        export.runs_until("the other tenant's trace", || !picky.taken().is_empty());
+        assert_eq!(by_tenant(&picky), [("prod".into(), vec![(2, 1)])].into());
+        assert!(refusal != Answer::Ban || picky.calls().len() == 2, "the pause was not kept");
+    }
+}
+
+#[test]
 fn a_flood_in_staging_costs_production_no_export() {
     let (world, receiver) = (World::new(1), accepting());
     send(
