@@ -516,13 +516,15 @@ fn only_the_records_of_the_windows_that_count_make_a_past() {
         lacks: Vec::new(),
         lacks_in: Some(WindowId(5)),
         shown: Some((WindowId(4), 2)),
+        routing: crate::Routing::default().after(Some(WindowId(5))),
         ..Past::default()
     };
     let mut reversed = history();
     reversed.reverse();
     assert_eq!([&past(&history(), 0..10), &past(&reversed, 0..10)], [&expected; 2]);
     assert_eq!(past(&history(), 0..5).active_in, None);
-    assert_eq!(past(&history(), 6..10), Past { shown: None, lacks_in: None, ..expected });
+    let renewed = Past { shown: None, lacks_in: None, routing: Default::default(), ..expected };
+    assert_eq!(past(&history(), 6..10), renewed);
     assert!(history().iter().all(|record| record.id() == id()));
 }
 
@@ -530,8 +532,12 @@ fn only_the_records_of_the_windows_that_count_make_a_past() {
 #[test]
 fn the_row_of_a_released_trace_does_not_hold_the_spans_that_it_was_released_with() {
     let hashes = Vec::from_iter((0..Record::HASHES_MAX as u64).map(span));
-    let past = past(&[Record::released(id(), WindowId(5), &hashes)], 0..10);
-    assert!(Row::released(id(), past, false).heap_bytes() < 200);
+    let bytes = |hashes| {
+        let past = past(&[Record::released(id(), WindowId(5), hashes)], 0..10);
+        Row::released(id(), past, false).heap_bytes()
+    };
+    assert_eq!(bytes(&hashes), bytes(&[]));
+    assert!(bytes(&hashes) < 200 + size_of::<crate::Routing>());
 }
 
 #[test]
