@@ -1191,4 +1191,4 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 - `query/src/follow/tests.rs` and the test of provisional groups only follow new signatures, and are as strict. The simulator's OTLP seeds gain an attribute and a checker, and lose none.
 - `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…` was expected to fail, and compared the numbers of stored and sent spans. It now compares their IDs, and lets a span come twice, which the fix needs and the manual says. That change has had no independent reading.
 - `only_the_records_of_the_windows_that_count_make_a_past` also expects the window that the release implies for routing.
-- `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte.
+- `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte. A second independent check has accepted that. A released row takes 56 bytes more than before.
