@@ -24,7 +24,7 @@ A queue behind scattered clocks was expected to leave traces partial on the real
 |---|---|---|
 | A silent SDK holds only its own traces. It is known by its `User-Agent` and a single resource. On a connection that is under 30 s old, its resource is exposed at all receivers | A trace that lacks one process's spans has an open end, or another span of that process | With the Python SDK, 8 of 110 traces were marked and the median wait was 8 s. Before, it was 134 of 135, and 104 s |
 | A failover is no longer prolonged while a queue lasts. The queue's outage begins at its head, even if later times are confirmed already | A trace waits until the queue has passed its own time | In the planner's rig, a queue of 3 s after a failover costs 9 to 10 s |
-| Behind a balancer, a gRPC channel's backoff counts only from 10 s before no receiver accepted | Until then it could connect | 16 s after a slow bucket, calculated from one run's plans. The week did not show it: 161 s |
+| Behind a balancer, a gRPC channel's backoff counts only from 10 s before no receiver accepted | Until then it could connect | 16 s after a slow bucket, calculated from one run's plans. The week did not show it: 161 s. [Reverted](#an-independent-check) |
 | A late sender is awaited for 1.5 times the gap between its requests | A slow clock costs its offset for its first minute, as it does in a busy sender. Whole traces come first | No trace slips out between two requests |
 | If no steady sender reaches any receiver for 20 s after a failure, traces are marked. Once one is back they wait for a backoff | Traces from before do not wait, so traffic that merely ends is not held | The rest of [NC3](bugs/nc3-idle-receiver-hides-a-cut.md) |
 | The caps on resources and on unproven connections no longer fail open, and hanging up on an expired certificate marks traces | | |
@@ -68,3 +68,7 @@ So the gate has not passed as it is written, and no detector was deleted. To tak
 - IN5, 900, SD2 and the rest of NQ4 are partial and marked, and are now [limits](../docs/limits.md#what-no-design-can-fix). Each has a second case that demands the mark.
 
 400 fresh seeds passed, from 61770 of each kind.
+
+## An independent check
+
+**The shorter wait for a gRPC channel is reverted.** It had no test and no measured gain. A channel resets its backoff only after a whole handshake, and a balancer may well have led it to a failed receiver before the last one failed.

@@ -484,13 +484,7 @@ impl Derived<'_> {
         let start = retries.due_since.min(failovers.start);
         let before_millis = left.since(start).saturating_add(retries.stopped_millis);
         let failed_millis = backed_off_millis.max(before_millis.saturating_add(it.millis));
-        // Through a balancer, a channel can connect for as long as some receiver accepts, however long its requests have failed.
-        let unconnected_millis = match self.model.follows_drains() && !it.is_log_full {
-            true => failed_millis.min(backed_off_millis.saturating_add(SENDER_TIMEOUT_MILLIS)),
-            false => failed_millis,
-        };
-        let rest_millis = Backoff::Sender.catch_up_millis(failed_millis)
-            + backoff.reconnect_millis(unconnected_millis);
+        let rest_millis = backoff.catch_up_millis(failed_millis);
         let end = during.end.plus(rest_millis.saturating_sub(it.unseen_millis));
         if it.is_log_full {
             self.full_log_backoff = backoff;
