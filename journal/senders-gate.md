@@ -72,3 +72,10 @@ So the gate has not passed as it is written, and no detector was deleted. To tak
 ## An independent check
 
 **The shorter wait for a gRPC channel is reverted.** It had no test and no measured gain. A channel resets its backoff only after a whole handshake, and a balancer may well have led it to a failed receiver before the last one failed.
+
+**One vanished browser held the traces of all.** An SDK that fell silent on a new connection exposed its resource everywhere. Browsers and phones share one resource, their connections are nearly always new, and some vanish all the time.
+With one such loss in ten seconds, 100 of 100 traces of the others were marked and half waited over 61 s, against none and 7 s on 436a3c48 (`shared_resource.py`).
+The resource is now exposed only if no other connection has delivered it to that receiver, in the ten seconds before or since. That gives none and 7 s again. To demand a steady resource would not have helped, as a shared one is steady.
+The price is that of 436a3c48: if an SDK with a twin moves and is then cut off, the traces of its earlier connection wait only for their open ends.
+
+**No Collector was found that passes for an SDK.** Envoy's tracer does, as `OTel-OTLP-Exporter-Envoy`, and rightly: it sends only its own spans. A proxy passes an SDK's `User-Agent` on, but the demand for a single resource covers that.

@@ -34,7 +34,7 @@ pub struct Identity {
     resources: [Vec<ResourceId>; 2],
     since: Instant,
     /// When its last request came.
-    used_at: Instant,
+    pub used_at: Instant,
     /// When its sender's [own queue](crate::evidence::Evidence::on_own_queue) was last noted under this ID.
     pub queue_noted_at: Option<Instant>,
 }

@@ -69,7 +69,9 @@ struct Noted {
     silent_since: Option<Instant>,
     /// How long that silence had lasted when it was last noted as an SDK's.
     sdk_silent_for: Option<Duration>,
-    opened_at: Instant,
+    /// When its first request came, unless another connection has delivered its resource here. Many senders can share a resource, as
+    /// browsers do, and one that vanishes must not hold the traces of all.
+    moved_here_at: Option<Instant>,
     is_broken: bool,
     /// When the failure began that has had no answer yet.
     failed_at: Option<Instant>,
@@ -135,6 +137,9 @@ impl Evidence {
         });
         noted.identity.add(resources, now);
         noted.resource = resources.first().copied().unwrap_or(noted.resource);
+        if is_first && state.came_at(noted.resource).is_none() {
+            noted.moved_here_at = Some(now);
+        }
         records.iter_mut().for_each(|record| record.connection = noted.identity.id);
         let Some(Request { notices, .. }) = records.first_mut() else { return };
         state.forget_before(now.checked_sub(REPEATED_AFTER));
@@ -212,7 +217,9 @@ impl Evidence {
             && noted.sdk_silent_for.is_none_or(|noted_for| time >= 2 * noted_for)
         {
             noted.sdk_silent_for = Some(time);
-            let is_new = noted.opened_at.elapsed() < time + NEW_FOR;
+            let came_at = self.state.lock().unwrap().came_at(resource);
+            noted.moved_here_at.take_if(|_| came_at > Some(noted.identity.used_at));
+            let is_new = noted.moved_here_at.is_some_and(|it| it.elapsed() < time + NEW_FOR);
             self.note_fact(SenderFact::SdkSilent { resource, millis: millis(time), is_new });
         }
         match (noted.silent_since, silent_for) {
@@ -327,7 +334,7 @@ impl Noted {
             resource: ResourceId(0),
             silent_since,
             sdk_silent_for: None,
-            opened_at: Instant::now(),
+            moved_here_at: None,
             is_broken,
             failed_at,
             noticed_at: None,
@@ -348,6 +355,11 @@ impl Noted {
 }
 
 impl State {
+    /// When `resource` last came, if that was within about [`REPEATED_AFTER`].
+    fn came_at(&self, resource: ResourceId) -> Option<Instant> {
+        self.noted_at.get(&resource).map(|it| it.1).or(self.unnoted.get(&resource).copied())
+    }
+
     /// Whether to note now that the traces of the silent sender with this `identity` cannot be told from others.
     fn must_mark_all(&mut self, identity: &Identity) -> bool {
         let is_due = self.unfollowed_at.is_none_or(|it| it.elapsed() >= QUIET_LOOK_INTERVAL)
@@ -546,6 +558,28 @@ mod tests {
         assert_eq!(facts(true, 1), [2_000, 4_000, 8_000].map(of_sdk));
         for others in [facts(false, 1), facts(true, 2)] {
             assert!(matches!(others[..], [SenderFact::Silent { .. }]), "{others:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_sdk_exposes_no_resource_that_other_connections_deliver() {
+        for twin_second in [None, Some(0), Some(2)] {
+            let evidence = evidence();
+            evidence.may_note_facts.store(true, Relaxed);
+            let [silent, twin] = [(); 2].map(|()| Trail::default());
+            for (second, trail) in (0..).zip([&twin, &silent, &twin]) {
+                if second == 1 || twin_second == Some(second) {
+                    let request = Request::new(Default::default(), Compression::None, 0);
+                    evidence.annotate(trail, &mut [request], &[ResourceId(7)]);
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            silent.is_from_sdk.store(true, Relaxed);
+            evidence.on_probed(&silent, Some(Duration::from_secs(2)));
+            let (resource, is_new) = (ResourceId(7), twin_second.is_none());
+            let fact = Notice::Sender(SenderFact::SdkSilent { resource, millis: 2_000, is_new });
+            let notices = evidence.state.lock().unwrap().due_notices();
+            assert!(notices.contains(&fact), "{twin_second:?}: {notices:?}");
         }
     }
 
