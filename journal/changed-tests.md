@@ -1192,3 +1192,13 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 - `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…` was expected to fail, and compared the numbers of stored and sent spans. It now compares their IDs, and lets a span come twice, which the fix needs and the manual says. That change has had no independent reading.
 - `only_the_records_of_the_windows_that_count_make_a_past` also expects the window that the release implies for routing.
 - `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte. A second independent check has accepted that. A released row takes 56 bytes more than before.
+- `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte.
+## An independent check of the changes for late senders
+
+| Change | Judgement |
+|---|---|
+| Two tests pass `record_lateness` the time between requests | Accepted. Their demands are the same, and a receiver's test checks that time |
+| The planner's rig releases by the covered time | Accepted. The planner does so, and no bound has changed |
+| The planted bug `d2-failover-and-queue-add-up` has moved | Accepted. It breaks the rule that has replaced the old one |
+| The option `or_marked` | Accepted. The cases that demand whole traces remain beside the new ones |
+| The expected failures IN5, 900 and NQ4 point to the limits | Accepted for IN5 and 900. NQ4 [has no proof](senders-gate.md#an-independent-check), and points to the known issues again |

@@ -79,3 +79,5 @@ The resource is now exposed only if no other connection has delivered it to that
 The price is that of 436a3c48: if an SDK with a twin moves and is then cut off, the traces of its earlier connection wait only for their open ends.
 
 **No Collector was found that passes for an SDK.** Envoy's tracer does, as `OTel-OTLP-Exporter-Envoy`, and rightly: it sends only its own spans. A proxy passes an SDK's `User-Agent` on, but the demand for a single resource covers that.
+
+**NQ4 is a known issue again.** In IN5, 900 and SD2 the stuck sender sends nothing that a running receiver could see, which is a proof. At 30% loss most packets still arrive, and no run has shown that none did while the partial traces were due.
