@@ -55,7 +55,7 @@ All events up to the cut of a receiver were as fast as on 436a3c48 or faster, an
 
 **The cut of a receiver took 176 s against 28 s.** Its plans had no outage of a steady sender. All senders had moved away, so the receiver went on reporting lost replies after the cut ([SD5](bugs/sd5-unheard-receiver-pins-the-log.md)).
 Four resources, of pods that had probably exited, then counted as stuck there. The bucket's two faults prolonged that, so all traces were marked for over nine minutes.
-[A patch](senders-gate-machine-cut.patch) for the commit of this entry lets the log's return end a cut that began with the log's loss, behind a balancer. Its unit test passes. It is left out, as it shortens a wait, and nine short runs of that cut did not bring the state about again.
+A patch lets the log's return end a cut that began with the log's loss, behind a balancer. Its unit test passes. It was left out at first, as it shortens a wait, and nine short runs of that cut did not bring the state about again. [It is in now](#an-independent-check).
 
 So the gate has not passed as it is written, and no detector was deleted. To take the wait for steady senders out would mend none of these figures, and would make NQ3, NG9 and 457 partial again.
 
@@ -78,6 +78,13 @@ With one such loss in ten seconds, 100 of 100 traces of the others were marked a
 The resource is now exposed only if no other connection has delivered it to that receiver, in the ten seconds before or since. That gives none and 7 s again. To demand a steady resource would not have helped, as a shared one is steady.
 The price is that of 436a3c48: if an SDK with a twin moves and is then cut off, the traces of its earlier connection wait only for their open ends.
 
-**No Collector was found that passes for an SDK.** Envoy's tracer does, as `OTel-OTLP-Exporter-Envoy`, and rightly: it sends only its own spans. A proxy passes an SDK's `User-Agent` on, but the demand for a single resource covers that.
+**No Collector was found that passes for an SDK.** Distributions send their description, version and platform, or only the name of `grpc-go`. Envoy's tracer does pass, as `OTel-OTLP-Exporter-Envoy`, and rightly: it sends only its own spans. A proxy passes an SDK's `User-Agent` on, but the demand for a single resource covers that.
 
 **NQ4 is a known issue again.** In IN5, 900 and SD2 the stuck sender sends nothing that a running receiver could see, which is a proof. At 30% loss most packets still arrive, and no run has shown that none did while the partial traces were due.
+
+**The state after a machine's cut is reproduced and mended.** The simulator cannot show it, as the receiver's detector reads the kernel's counters. `machine_cut.py` does: a pod exits just before the cut, the other sender moves, and nobody connects again.
+436a3c48 then marks every trace a minute later, in two of two runs. So the fault is old, and the week's run on that release has probably had a sender that came back. With the patch none is marked or partial, in every run.
+
+The patch has one more condition. The way to the log can be mended before that to the senders, and the kernel gives a silent connection up after two minutes. That would have looked like a heal. So the log proves nothing once a silent client has been given up.
+With a sender that stays cut off for 130 s more, 151 of 256 traces were partial and marked without that condition, and 137 with it, as on 436a3c48.
+A cut of over two minutes, or one in which a sender vanishes, therefore still lasts until a sender comes.

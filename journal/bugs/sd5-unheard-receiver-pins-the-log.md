@@ -10,4 +10,6 @@
 
 **Not tried.** The pin could end once each of its resources has appeared elsewhere. But two senders can share a resource, and one that stayed would then lose acknowledged spans.
 
+**Partly mended.** Behind a balancer, [the log's return ends a cut of the whole machine](../senders-gate.md#an-independent-check).
+
 **Tests.** The frozen `unheard_receiver_pins_the_log_after_its_senders_left` is a known failure.

@@ -43,6 +43,7 @@ mod limits;
 mod lingering;
 mod locked_out;
 mod lost_replies;
+mod machine_cut;
 mod metrics;
 mod nap;
 mod other_signals;

@@ -21,7 +21,7 @@
 //! A sender that has no connection cannot be seen, because its handshake never completes. That is the state of
 //! every sender once it has timed out. So replies stay lost until some client is heard to get one, or until
 //! nothing has shown the fault for as long as senders retry. A balancer that was cut off is also heard by its
-//! [health checks](crate::health_checks).
+//! [health checks](crate::health_checks). Behind a balancer, the log's return ends a [cut of the whole machine](crate::machine_cut).
 //!
 //! The same look at all connections finds the gaps by which the [uplink](crate::uplink) is judged.
 
@@ -38,6 +38,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::warn;
 
 use crate::connections::Connection;
+use crate::machine_cut::MachineCut;
 use crate::receiver::Receiver;
 use crate::tcp::{self, PathQuality};
 use crate::uplink::{Gap, Survey, Uplink};
@@ -109,7 +110,7 @@ struct Detector {
     unanswered_since: Option<Instant>,
     /// While replies are lost: when that last showed.
     lost_at: Option<Instant>,
-    /// A client that had fallen silent has resumed its health checks since the last look.
+    /// Since the last look, a client that had fallen silent has resumed its health checks, or a cut of the machine has healed.
     is_checked_again: bool,
 }
 
@@ -212,11 +213,12 @@ impl Detector {
 
 /// Keeps telling the `receiver`'s appender and its evidence what becomes of its replies.
 pub async fn watch(receiver: &Receiver) -> Infallible {
-    let Receiver { connections, appender, evidence, uplink, .. } = receiver;
+    let Receiver { connections, appender, uplink, .. } = receiver;
     let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
     // The clients that have been silent since replies were last arriving.
     let mut cut_off = HashSet::new();
+    let (mut machine_cut, mut has_machine_healed) = (MachineCut::default(), false);
     let mut glanced = Vec::<(u64, RawFd)>::new();
     let hold_time_back =
         |detector: &Detector| appender.set_unheard_since(detector.unheard_since(Instant::now()));
@@ -253,21 +255,19 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             silent.extend(silent_for.map(|time| (id, (connection, time))));
             all.push((id, counters));
         }
-        // The rest have closed. If neither this receiver nor its kernel has given them up, their clients can be reached again.
-        for (connection, time) in were_silent.into_values() {
-            if !connection.is_given_up() && time < PROBE_INTERVAL * (PROBES_MAX as u32 - 1) {
-                evidence.on_probed(&connection.trail, None);
-            }
-        }
+        note_closed(receiver, &mut machine_cut, were_silent.into_values());
         cut_off.extend(silent.values().filter_map(|it| it.0.trail.address.get().copied()));
         let resumed = detector.looked_at.map(|it| receiver.health_checks.resumed_after(it));
-        detector.is_checked_again = resumed.iter().flatten().any(|it| cut_off.contains(it));
+        detector.is_checked_again = resumed.iter().flatten().any(|it| cut_off.contains(it))
+            || has_machine_healed && silent.is_empty() && receiver.is_balanced();
         detector.patience = receiver.sender_patience();
         let replies =
             detector.observe(Instant::now(), all.into_iter(), connections.newest_proven());
         if replies == Replies::Arriving {
             cut_off.clear();
         }
+        let reaches_log = appender.reason_not_ready().is_none();
+        has_machine_healed = machine_cut.has_healed(replies, reaches_log, Instant::now());
         let is_lost = replies == Replies::Lost;
         if !std::mem::replace(&mut was_lost, is_lost) && is_lost {
             warn!("senders get no packets from this receiver, so traces wait for them to retry");
@@ -278,6 +278,22 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
         hold_time_back(&detector);
         in_use.sort_unstable();
         glanced = in_use.into_iter().map(|it| it.1).take(GLANCED_MAX).collect();
+    }
+}
+
+/// Takes in the connections that have `closed` after a silence of some length. If neither the `receiver` nor its kernel has given one up,
+/// its client can be reached again.
+fn note_closed(
+    receiver: &Receiver,
+    machine_cut: &mut MachineCut,
+    closed: impl Iterator<Item = (Arc<Connection>, Duration)>,
+) {
+    for (connection, time) in closed {
+        if !connection.is_given_up() && time < PROBE_INTERVAL * (PROBES_MAX as u32 - 1) {
+            receiver.evidence.on_probed(&connection.trail, None);
+        } else {
+            machine_cut.on_client_given_up();
+        }
     }
 }
 
