@@ -1,7 +1,7 @@
 //! Runs the shares of an export that fall to this process, each on a thread of its own.
 //!
-//! An export that keeps to one share needs no agreement, and every process runs it. Otherwise the processes form a [`Team`], and
-//! each works out which shares are its own. That decides only who does the work. If two
+//! An export with one share and no [limit](Sharing::count_max) on their number has no agreement, and every process runs it.
+//! Otherwise the processes form a [`Team`], and each works out which shares are its own. That decides only who does the work. If two
 //! processes run one share for a while, Kafka fences one of them, and an OTLP backend gets some traces twice.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,8 +34,9 @@ type GivenUpAt = Arc<OnceLock<Instant>>;
 pub struct Sharing {
     /// The export has at least so many shares.
     pub count: u32,
-    /// While more processes run than there are shares, the shares are halved, up to this number.
-    pub count_max: u32,
+    /// While more processes run than there are shares, the shares are halved, up to this number. With any limit, even 1,
+    /// the processes agree on who runs which share.
+    pub count_max: Option<u32>,
     /// The time between this process's heartbeats. The others take its shares over once they have missed three.
     pub heartbeat: Duration,
     /// The memory for all shares that it runs.

@@ -43,7 +43,7 @@ pub struct Team<'a> {
     pub name: ExporterName,
     pub count: u32,
     /// See [`Sharing::count_max`](crate::Sharing::count_max).
-    pub count_max: u32,
+    pub count_max: Option<u32>,
     pub finished: BTreeSet<Share>,
     heartbeat: Duration,
     /// This process's last heartbeat, and when that was written.
@@ -73,7 +73,7 @@ impl<'a> Team<'a> {
             store,
             name,
             count: 1,
-            count_max: 1,
+            count_max: None,
             finished,
             heartbeat,
             own: Member { id, beat_millis, ..Member::default() },
@@ -99,13 +99,13 @@ impl<'a> Team<'a> {
 
     /// Whether this process runs the whole export, whatever others there are.
     pub fn is_alone(&self) -> bool {
-        self.count.max(self.count_max) == 1
+        self.count == 1 && self.count_max.is_none()
     }
 
     /// Halves the shares until each process has one. The heartbeat of a process that was killed does not count, as it never changes.
     async fn grow(&mut self) -> Result<(), StoreError> {
         let processes = 1 + self.silences.values().filter(|it| it.has_changed).count() as u32;
-        let count = processes.next_power_of_two().min(self.count_max);
+        let count = processes.next_power_of_two().min(self.count_max.unwrap_or(1));
         if count > self.count {
             self.store.divide(&self.name, count).await?;
             (self.count, self.has_news) = (count, true);
@@ -304,6 +304,18 @@ mod tests {
             team.look(Vec::new(), &health).await.unwrap();
         }
         assert!(woken_at.elapsed() > TROUBLE_TIME);
+    }
+
+    #[tokio::test]
+    async fn only_one_of_two_processes_runs_an_export_that_is_limited_to_one_share() {
+        let (store, health) = (Store::in_memory(), Health::default());
+        let mut shares = Vec::new();
+        for _ in 0..2 {
+            let mut team = Team::new(&store, ExporterName::Otlp("backend".into()), LOOK_INTERVAL);
+            team.count_max = Some(1);
+            shares.extend(team.look(Vec::new(), &health).await.unwrap());
+        }
+        assert_eq!(shares, [Share::WHOLE]);
     }
 
     #[test]

@@ -63,7 +63,7 @@ impl SharesFlag {
     fn sharing(&self) -> Sharing {
         Sharing {
             count: self.count,
-            count_max: 1,
+            count_max: None,
             heartbeat: self.heartbeat,
             memory_bytes: self.memory,
         }
@@ -167,9 +167,9 @@ pub struct OtlpArgs {
     probes: ProbesFlag,
     #[command(flatten)]
     shares: SharesFlag,
-    /// Raise --shares up to this number whenever more copies run than there are shares
-    #[arg(long, default_value_t = 1, value_name = "N", value_parser = share_count)]
-    shares_max: u32,
+    /// Raise --shares up to this number whenever more copies run than there are shares. Further copies stand by
+    #[arg(long, value_name = "N", value_parser = share_count)]
+    shares_max: Option<u32>,
     /// The receiver, such as http://jaeger:4317. https means TLS
     #[arg(long, value_name = "URL", env = Variable::ENDPOINT.name(), value_parser = endpoint)]
     #[arg(hide_env_values = true)]
