@@ -29,11 +29,21 @@ fn survives<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
 
 /// The same, and the attacker is told the store's ID.
 fn survives_insider<Kept: Send>(attack: impl Fn(&str, u64) -> Kept + Sync) {
+    survives_with_flags("--no-tls", attack);
+}
+
+/// Nodes use TLS by default, so bytes that are no handshake are tried on those too.
+fn survives_with_and_without_tls<Kept: Send>(attack: impl Fn(&str) -> Kept + Sync) {
+    survives(&attack);
+    survives_with_flags("", |addr, _| attack(addr));
+}
+
+fn survives_with_flags<Kept: Send>(flags: &str, attack: impl Fn(&str, u64) -> Kept + Sync) {
     let world = World::new(2);
     Traffic::SMALL.append(&world, 0..20_000);
-    let mut up = world.up_live(
-        "--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart --no-tls",
-    );
+    let mut up = world.up_live(&format!(
+        "--collectors 2 --reach 100 --memory 64MiB --assembler-memory 64MiB --no-restart {flags}"
+    ));
     world.await_traces(&mut up, 1);
 
     let store = Location::Folder(world.path("store")).open().unwrap().unwrap();
@@ -141,7 +151,7 @@ fn framed(message: &[u8]) -> Bytes {
 
 #[test]
 fn raw_garbage() {
-    survives(|addr| {
+    survives_with_and_without_tls(|addr| {
         let preface = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
         for seed in 0..50 {
             let bytes = garbage(seed, 1 << (seed % 21));
@@ -155,7 +165,7 @@ fn raw_garbage() {
 
 #[test]
 fn connections_that_say_little_and_stay() {
-    survives(|addr| {
+    survives_with_and_without_tls(|addr| {
         (0..100)
             .map(|n| send_raw(addr, &b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..n % 25]))
             .collect::<Vec<_>>()
