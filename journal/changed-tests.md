@@ -1202,3 +1202,9 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 | The planted bug `d2-failover-and-queue-add-up` has moved | Accepted. It breaks the rule that has replaced the old one |
 | The option `or_marked` | Accepted. The cases that demand whole traces remain beside the new ones |
 | The expected failures IN5, 900 and NQ4 point to the limits | Accepted for IN5 and 900. NQ4 [has no proof](senders-gate.md#an-independent-check), and points to the known issues again |
+## An independent check of joining
+
+- **The simulated collector that withdraws** now answers for 3 s more, as `etg collector` does. It had exited after 1.5 s, before an assembler's next look at the members, so `six_machines_join_one_by_one_…` failed or passed by the phases of those looks. No demand has changed.
+- **The frozen `assemblers_that_cannot_hear_each_other_take_turns`** has symbols for the digits in its spans' names, as fresh scenarios have. No record changes its size, place or time. The engine now leaves IDs out of names, so it took all those spans to be alike, learned from a late child that they hand work over, and held them. The checkers take names to be unique. With the same program, the old file also breaks `wait_is_bounded`, and the new one only what it was frozen for. Other frozen scenarios with late children can meet the same.
+- **`--no-tls` in `hostile::` and the two checks of ports** keeps their demands, but left the default without any test of bad bytes. `raw_garbage` and `connections_that_say_little_and_stay` now run both ways.
+- **The chart's tests** are as strict: the numbers of nodes are demanded of the StatefulSets, where they now are. The tests of exporters' shares have only moved.

@@ -73,3 +73,11 @@ On a real Kubernetes, `kubectl scale` added two pods to each of five roles and r
 
 Of 571 fresh seeds with those twists, one failed: in 445007700001 a whole trace is called "No span from bank". Its call timed out, and its only server span is a short failure, as in [SD7](bugs/sd7-short-server-span-leaves-a-timeout-open.md).
 That label follows from the trace's spans, so membership is not the likely cause. It was not reduced to a script. Of the seeds of all kinds, 1276077310108 failed, as it does on f24d91ed.
+
+## An independent check
+
+Four machines started at once, on a folder and on versitygw, each with another spelling of the store: a relative path, a trailing slash, a symbolic link and doubled slashes. They formed one cluster. One was drained, one was killed, both returned, and one was paused for 32 s. All 1,659 and 789 traces were whole and once in the store, and reached the backend within 26 s. Only the pause sent some twice, 14 and 15 of them.
+
+**`--forward-shares 1` had every machine send every trace**, so four machines sent each span four times. An exporter took a limit of one share for no limit, and then made no agreement. The limit is now optional, and any value has the copies agree.
+
+Left as they are: in a folder, `etg status` names no receiver's address, as reports have one only on a bucket. `etg accept-gap` cannot name an assembler whose announcement has expired.
