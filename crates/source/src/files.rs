@@ -159,6 +159,7 @@ impl Files {
     async fn last_view(&self) -> Result<Arc<View>, SourceError> {
         let last = self.view.lock().unwrap().clone();
         match last {
+            Some(view) if view.has_unrecorded_truncation() => self.look(Purpose::Read, true).await,
             Some(view) => Ok(view),
             None => self.look(Purpose::Read, false).await,
         }

@@ -49,6 +49,12 @@ fn each_line_that_a_truncation_has_not_lost_is_read_once() {
     run_seeds(&[Rotation::CopyTruncate], true);
 }
 
+/// A collector sees a truncation that the next one misses, as the file has been filled again with the same half record.
+#[test]
+fn a_truncation_that_only_one_collector_has_seen_does_not_change_what_it_reads() {
+    run(881_059, &[Rotation::CopyTruncate], true);
+}
+
 #[test]
 fn all_kinds_of_rotation_and_new_files_go_together() {
     use Rotation::*;

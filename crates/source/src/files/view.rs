@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use etg_core::{FileChain, FileId, FileMap};
+use etg_core::{FileChain, FileId, FileMap, Usage};
 use etg_stream::{Offset, StreamId};
 
 use super::listing::Listing;
@@ -34,6 +34,15 @@ impl View {
 
     pub fn open_file(&self, chain: &FileChain) -> Option<&Located> {
         self.found.files.get(&chain.open_extent()?.1)
+    }
+
+    /// Whether a file is truncated that the map still has open. A collector that looks only after the file was filled again
+    /// with the same first bytes may record something else, so such a view must not be used twice.
+    pub fn has_unrecorded_truncation(&self) -> bool {
+        self.found
+            .truncated
+            .iter()
+            .any(|id| self.map.files.get(id).is_some_and(|it| it.usage == Usage::Open))
     }
 
     /// A file that is merely not there may be on another machine, or not be mounted yet.
