@@ -1208,3 +1208,11 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 - **The frozen `assemblers_that_cannot_hear_each_other_take_turns`** has symbols for the digits in its spans' names, as fresh scenarios have. No record changes its size, place or time. The engine now leaves IDs out of names, so it took all those spans to be alike, learned from a late child that they hand work over, and held them. The checkers take names to be unique. With the same program, the old file also breaks `wait_is_bounded`, and the new one only what it was frozen for. Other frozen scenarios with late children can meet the same.
 - **`--no-tls` in `hostile::` and the two checks of ports** keeps their demands, but left the default without any test of bad bytes. `raw_garbage` and `connections_that_say_little_and_stay` now run both ways.
 - **The chart's tests** are as strict: the numbers of nodes are demanded of the StatefulSets, where they now are. The tests of exporters' shares have only moved.
+## Files and long records: an independent check
+
+| Change | Judgement |
+|---|---|
+| `a_new_file_halts_the_work…` under a reach in lines | Accepted. Its demands are the same, and the tests of rotation demand that such a file is read under a reach in time |
+| S54 under a reach in lines | Accepted for the replaced file, and for one that is cut to nothing. A file that is cut to under 4 KiB under a reach in time had halted the work, and now has its lines read twice. No test demands either |
+| Three tests with garbage in place of a vast name, and the split test of `shorten` | Accepted. Each still has a skipped record of over 16 MiB, and new tests demand that the vast name is output |
+| The reference has no limit on spans or names | Accepted. It now demands more of the product |

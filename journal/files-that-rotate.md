@@ -43,6 +43,23 @@ The truncation becomes an empty line of its own, whose block marks the traces wi
 
 Two existing tests found that `etg accept-gap` had recorded the loss of a file that was only away for a moment. It now goes by the stored map, and a file that is put back is read on.
 
+## What an independent check found
+
+It ran the real program with rotations that the simulation's writers do not make. `crates/source/tests/rotated_files.rs` has a test for each row.
+
+| Finding | Fix |
+|---|---|
+| A link such as `current.log` was turned to each day's file, and no later line was read, without a word. Of two names of one inode, the first in the alphabet had counted | The name that is read counts |
+| With a reach in lines, a generation that was compressed while no cluster ran was skipped, which also shifts the positions | It halts the work until it is uncompressed |
+| With a reach in time, an idle file gained lines and was compressed while no cluster ran, and nothing was marked | It counts as a truncation. To halt would stop every idle stream under logrotate's `compress` |
+| A deleted file had only a header, and a later generation was taken for its copy. That halted the work for good | A rotated file is the copy of a closed one only if it has the same length |
+| After such a halt `etg positions` named none of the unread files, and a script deleted them | The preview goes on after a forbidden change |
+| With a reach in lines, `app.log` took the new `app_0.log` for its own next generation | No stream takes another's file |
+
+Seed 881059 of the simulation halted the work. One collector saw a truncation while it read, and went on reading the copy. The next saw the file filled again with the same half record, and recorded no truncation. A view with a truncation that the map lacks is now used only once.
+
+No seed caught the planted bug `a-file-is-closed-within-a-line`, as the simulation's writers finish their line before they rename. It has a test of its own now.
+
 ## Cost
 
 `etg up` with 4 collectors read 3.2M lines in 16 files, five times with each development build in turn, on a busy machine. Less the CPU time of a run on nearly empty files, that took 0.69 s before and 0.66 s after with a reach in lines, and 1.32 and 1.34 s with `--follow` and a reach in time.
@@ -56,4 +73,6 @@ Streams are numbered, and a topic may gain partitions. To interleave all partiti
 
 - Rotation in copies on several machines halts. They would have to agree on where each file has ended.
 - `etg accept-gap` gives up a freed start only in a file that has never rotated.
+- A further file that mirrors a followed one, as `tee` makes it, looks like a copy in the making. Output waits for a minute.
+- A generation that is deleted, not compressed, before any node has seen it leaves only a hole in the numbers. So does logrotate while it renames, so that proves nothing.
 - The map is written whole at each rotation, about 250 bytes for each file that is kept.

@@ -971,10 +971,11 @@ file=senders/src/faults.rs
 plant in1-a-new-process-ends-a-failure loses_no_span_in_a_crash_loop \
     'earlier.relapsed_until.max(Some(until))' 'None'
 
-suite=rotation
+suite=rotated_files
 file=source/src/files/revising.rs
-plant a-file-is-closed-within-a-line each_line_of_a_renamed_file \
+plant a-file-is-closed-within-a-line a_renamed_file_stays_open \
     '!ends_whole(&file, from..end, self.format)?' 'false'
+suite=rotation
 plant a-truncation-awaits-no-copy each_line_that_a_truncation \
     'self.awaits_truncation = true' '()'
 file=source/src/files/naming.rs

@@ -304,6 +304,9 @@ pub enum Change {
     /// This file is new, and the run does not follow the files.
     #[error("{0} is a new file, which is taken in only with --follow")]
     Unfollowed(String),
+    /// With a reach in lines, this rotated file was compressed before it was read.
+    #[error("has a rotated file {0} that was compressed before it was read")]
+    CompressedUnread(String),
 }
 
 impl Change {
@@ -334,6 +337,7 @@ impl Change {
             Self::Unfollowed(_) => {
                 format!("{self}; give that flag, move the file away, or start a new store")
             }
+            Self::CompressedUnread(_) => format!("{self}; uncompress that file"),
             Self::GrownAfterEnd => format!(
                 "{self}; to read on, remove its `.done` file and run with --follow, or if all streams have \
                 ended, start a new store"

@@ -9,7 +9,7 @@ use std::time::{Duration, SystemTime};
 
 use etg_core::Inode;
 
-use super::naming::Naming;
+use super::naming::{Naming, Rank, rank_in, uncompressed};
 
 /// The files of a folder, each of which was looked at twice.
 ///
@@ -113,6 +113,14 @@ impl Listing {
     pub fn has_same_files(&self, other: &Self) -> bool {
         let inodes = |listing: &Self| Vec::from_iter(listing.entries.values().map(|it| it.inode));
         self.folder_modified == other.folder_modified && inodes(self) == inodes(other)
+    }
+
+    /// The rotated files of the stream `name` that exist only in compressed form.
+    pub fn compressed_rotations(&self, name: &str) -> impl Iterator<Item = (Rank<'_>, &Entry)> {
+        self.entries.values().filter_map(move |entry| {
+            let plain = uncompressed(&entry.name).filter(|&it| !self.entries.contains_key(it))?;
+            Some((rank_in(name, plain)?, entry))
+        })
     }
 
     /// Whether the file `NAME.done` says that no more is written under this `name`.

@@ -107,6 +107,15 @@ impl Search<'_> {
         Ok(samples.is_empty() || has_all(&entry.open()?.0, &samples)?)
     }
 
+    /// Whether `entry` is a rotated file that at most begins with all that the closed file `id` had, such as a header.
+    fn is_later_generation(&self, id: FileId, entry: &Entry) -> bool {
+        let mut extents = self.map.streams.iter().flat_map(|it| &it.extents);
+        self.is_home
+            && matches!(self.map.files[&id].usage, Usage::ReadUntil(end) if end != entry.later_length)
+            && rotated_from(&entry.name, |it| is_stream(self.map, it)).is_some()
+            && !extents.any(|it| it.file == Some(id) && it.has_vanished)
+    }
+
     /// Finds a file whose inode is gone, or is the `same` but lacks some samples. Also returns whether it was truncated.
     fn find_changed(
         &self,
@@ -133,6 +142,7 @@ impl Search<'_> {
                     || is_own_copy
                     || !is_of_stream(it) && damage != Some(Damage::Hole))
                 && samples.iter().all(|sample| sample.bytes.end <= it.later_length)
+                && (same.is_some() || !self.is_later_generation(id, it))
         }));
         candidates
             .sort_by_key(|it| (it.name != file.name, !is_rotation(it), Reverse(it.later_length)));

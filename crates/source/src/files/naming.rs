@@ -48,15 +48,20 @@ impl Naming {
         pattern.matches_with(name, options) && !name.ends_with(".done") && !is_compressed(name)
     }
 
-    /// Whether `name` is that of a file which is read, of its `.done` file, or of a rotation of it.
+    /// Whether `name` is that of a file which is read, of its `.done` file, or of a rotation of it, which may be compressed.
     pub(super) fn is_related(&self, name: &str) -> bool {
         self.matches(name.strip_suffix(".done").unwrap_or(name))
-            || rotated_from(name, |it| self.matches(it)).is_some()
+            || rotated_from(uncompressed(name).unwrap_or(name), |it| self.matches(it)).is_some()
     }
 }
 
 pub fn is_compressed(name: &str) -> bool {
-    COMPRESSED_ENDINGS.iter().any(|ending| name.ends_with(ending))
+    uncompressed(name).is_some()
+}
+
+/// What the file `name` was called before it was compressed, if it is compressed.
+pub fn uncompressed(name: &str) -> Option<&str> {
+    COMPRESSED_ENDINGS.iter().find_map(|ending| name.strip_suffix(ending))
 }
 
 /// The name of which `name` is a rotation, if there is one that `is_wanted`. Rotation adds a number or a time, at the end or

@@ -110,10 +110,14 @@ impl<'a> Revising<'a> {
         self.map.files.get_mut(&id).expect("the map has every file that it names")
     }
 
-    /// The entries that are none of the known files, nor further links to one.
+    /// The entries that are none of the known files, nor further links to one. Of several links to a new file, one whose name is read counts.
     fn unknown_entries(&self) -> Vec<&'a Entry> {
         let mut inodes = BTreeSet::from_iter(self.found.files.values().map(|it| it.entry.inode));
-        self.listing.entries.values().filter(|it| inodes.insert(it.inode)).collect()
+        let mut entries =
+            Vec::from_iter(self.listing.entries.values().filter(|it| !inodes.contains(&it.inode)));
+        entries.sort_by_cached_key(|it| !self.naming.matches(&it.name));
+        entries.retain(|it| inodes.insert(it.inode));
+        entries
     }
 
     /// The file of the open extent of `stream`, if that is in the folder.
@@ -121,15 +125,16 @@ impl<'a> Revising<'a> {
         Some(&self.found.files.get(&self.map.streams[stream].open_extent()?.1)?.entry)
     }
 
-    /// Follows rotations under a reach in lines.
+    /// Follows rotations under a reach in lines. It goes on after a forbidden change, so that `etg positions` still names all files.
     pub fn follow_in_lines(&mut self) -> io::Result<Result<(), Change>> {
+        let mut changes = Vec::new();
         for (id, Located { entry, .. }) in &self.found.files {
             match self.map.files[id].usage {
                 Usage::ReadUntil(end) if entry.later_length > end => {
-                    return Ok(Err(Change::GrownAfterRotation(entry.name.clone())));
+                    changes.push(Change::GrownAfterRotation(entry.name.clone()));
                 }
                 Usage::Open if self.found.truncated.contains(id) => {
-                    return Ok(Err(Change::CopiedAndTruncated(entry.name.clone())));
+                    changes.push(Change::CopiedAndTruncated(entry.name.clone()));
                 }
                 _ => {}
             }
@@ -137,18 +142,26 @@ impl<'a> Revising<'a> {
         let mut unknown = self.unknown_entries();
         for stream in 0..self.map.streams.len() {
             let name = self.map.streams[stream].name.clone();
-            let Some(current) = self.open_entry(stream).map(|it| it.name.clone()) else {
+            let Some(Entry { name: current, modified, .. }) = self.open_entry(stream).cloned()
+            else {
                 // Reading the stream shows what has become of its file.
                 unknown.retain(|it| it.name != name);
                 continue;
             };
             let current_rank = rank_in(&name, &current);
             if current_rank.is_none() && self.naming.matches(&current) {
-                return Ok(Err(Change::NewFile(current)));
+                changes.push(Change::NewFile(current));
+                continue;
             }
-            let mut later = Vec::from_iter(
-                unknown.extract_if(.., |it| rank_in(&name, &it.name) > current_rank),
-            );
+            let mut rotations = self.listing.compressed_rotations(&name);
+            let unread =
+                rotations.find(|(rank, it)| Some(*rank) > current_rank && it.modified >= modified);
+            changes.extend(unread.map(|it| Change::CompressedUnread(it.1.name.clone())));
+            // The stream `app_0.log` only looks like a rotation of `app.log`.
+            let mut later = Vec::from_iter(unknown.extract_if(.., |it| {
+                rank_in(&name, &it.name) > current_rank
+                    && (it.name == name || !is_stream(&self.map, &it.name))
+            }));
             later.sort_by_key(|it| rank_in(&name, &it.name));
             while let Some(&last) = later.last() {
                 let is_over = last.later_length > 0 && self.listing.is_done(&name);
@@ -161,6 +174,9 @@ impl<'a> Revising<'a> {
                 self.close(stream, true)?;
                 self.append(stream, entry, None)?;
             }
+        }
+        if let Some(change) = changes.into_iter().next() {
+            return Ok(Err(change));
         }
         unknown.retain(|it| self.naming.matches(&it.name));
         if let Some(new) = unknown.iter().find(|it| it.later_length > 0) {
@@ -268,6 +284,9 @@ impl<'a> Revising<'a> {
             let known_end = sampled.fold(indexed, Ord::max);
             may_have_lost |=
                 planned.map_or(0, |it| it.needed_from.offset).max(extent.offset) < known_end;
+            // A file that was rotated and compressed while it was open may have gained lines, and so may its successors.
+            let name = self.map.streams[stream].name.clone();
+            may_have_lost |= self.listing.compressed_rotations(&name).next().is_some();
             let last = self.map.streams[stream].extents.last_mut().expect("one is open");
             (last.end, last.has_vanished) = (Some(extent.byte_at(known_end)), true);
             // If the file is put back, the rest of it is read.
