@@ -12,13 +12,39 @@ const UNMERGED: usize = 64;
 /// However many streams there are, each has room for so many older ones.
 const OLDER_MIN: usize = 16;
 
+/// The [`Counts`] that estimates need. Each summary holds them twice, so the others are left out.
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    bytes: u64,
+    spans: u64,
+    empty_lines: u64,
+    errors: u64,
+    glued_lines: u64,
+    stored_bytes: u64,
+    skipped_records: u64,
+}
+
+impl Totals {
+    fn plus(self, more: &Counts) -> Self {
+        Self {
+            bytes: self.bytes.saturating_add(more.bytes),
+            spans: self.spans.saturating_add(more.spans),
+            empty_lines: self.empty_lines.saturating_add(more.empty_lines),
+            errors: self.errors.saturating_add(more.errors),
+            glued_lines: self.glued_lines.saturating_add(more.glued_lines),
+            stored_bytes: self.stored_bytes.saturating_add(more.stored_bytes),
+            skipped_records: self.skipped_records.saturating_add(more.skipped_records),
+        }
+    }
+}
+
 /// One block, or several consecutive ones.
 #[derive(Clone, Debug)]
 pub struct Summary {
     pub positions: Positions,
     offsets: Range<Offset>,
     /// Running totals before and after it, from an arbitrary start.
-    totals: Range<Counts>,
+    totals: Range<Totals>,
     /// From its first error span to just past its last.
     errors: Positions,
     pub entered: Range<LogicalTime>,
@@ -128,8 +154,7 @@ impl History {
     ) {
         let block = &entry.indexed.block;
         let before = self.summaries.back().map(|last| last.totals.end).unwrap_or_default();
-        let mut totals = before..before;
-        totals.end += block.counts;
+        let totals = before..before.plus(&block.counts);
         let mut errors = entry.indexed.errors.iter().map(|span| entry.first + span.line.into());
         let errors = errors.next().map(|first| first..errors.last().unwrap_or(first) + 1);
         // The outline of a plan may have only their count.
@@ -279,7 +304,7 @@ impl History {
         let Some((first, last)) = self.at(positions.start).zip(last) else {
             return Counts::default();
         };
-        let between = |of: fn(&Counts) -> u64| {
+        let between = |of: fn(&Totals) -> u64| {
             let at = |it: &Summary, position| {
                 it.interpolate(of(&it.totals.start)..of(&it.totals.end), position)
             };
