@@ -1216,3 +1216,7 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 | S54 under a reach in lines | Accepted for the replaced file, and for one that is cut to nothing. A file that is cut to under 4 KiB under a reach in time had halted the work, and now has its lines read twice. No test demands either |
 | Three tests with garbage in place of a vast name, and the split test of `shorten` | Accepted. Each still has a skipped record of over 16 MiB, and new tests demand that the vast name is output |
 | The reference has no limit on spans or names | Accepted. It now demands more of the product |
+## The frozen scenario of SD7
+
+`short_server_span_leaves_a_timeout_open` is the seed 5000000111, which `promises_hold_for_held_traces` leaves to it only while both are the same. Simulated names now have symbols for digits, so it was frozen again from that seed.
+It has the same spans at the same times, and is a known failure with the same message.

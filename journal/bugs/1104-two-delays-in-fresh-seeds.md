@@ -13,5 +13,5 @@ That is also the age of a prompt export which has failed three times, whose send
 `log_is_trimmed_late_after_churn` passed by chance from a7c7aeaa on, and failed again with the rate limits of version 14. A first guess, that the span metrics kept the log, was wrong.
 The first checkpoint after a change of the shards copied the inherited files one at a time, which took about 90 s on a bucket of 100 ms, and the log is kept until then. Small files are now copied up to 32 at a time. With eight, the last segment still went 5 s late.
 
-It fails again, by 4 s, since [FU1](fu1-late-follow-ups-hold-whole-traces.md) was fixed. That change does not touch trimming, but shifts the timings by milliseconds. So both scenarios are known failures.
-It failed by 12 s again once the table recorded tenants. Full files were still copied one at a time, and now two are.
+It fails again, by 4 s, since [FU1](fu1-late-follow-ups-hold-whole-traces.md) was fixed. That change does not touch trimming, but shifts the timings by milliseconds.
+It failed by 12 s once the table recorded tenants. Full files were still copied one at a time. With two at a time it passes.
