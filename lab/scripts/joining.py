@@ -10,6 +10,7 @@ and draining must delay none beyond 10 s, and change the leader only if that lea
 """
 
 import argparse
+import functools
 import json
 import os
 import random
@@ -134,13 +135,15 @@ class Traffic:
             for depth, collector in enumerate(random.sample(range(COLLECTORS), SPANS_IN_A_TRACE)):
                 spans = [{"traceId": trace_id, "spanId": trace.span_ids[depth], "parentSpanId": trace.span_ids[0] if depth else "",
                           "name": f"step {depth}", "kind": 1, "status": {"code": 2 if depth == 1 else 0},
-                          "startTimeUnixNano": str(now - 10**7 + depth), "endTimeUnixNano": str(now - depth)} for trace_id, trace in batch.items()]
+                          "startTimeUnixNano": str(now - 10**7 + depth), "endTimeUnixNano": str(now - depth)}
+                         for trace_id, trace in batch.items()]
                 resource = {"attributes": [{"key": "service.name", "value": {"stringValue": "shop"}}]}
                 body = json.dumps({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}).encode()
-                assert fetch(Request(f"http://127.0.0.1:{5000 + collector}/v1/traces", body, {"Content-Type": "application/json"})) is not None
+                request = Request(f"http://127.0.0.1:{5000 + collector}/v1/traces", body, {"Content-Type": "application/json"})
+                assert fetch(request) is not None
             for trace in batch.values():
                 trace.sent_at = time.monotonic()
-            in_background(lambda first=next(iter(batch)): self.await_in_jaeger(first))  # type: ignore[misc]
+            in_background(functools.partial(self.await_in_jaeger, next(iter(batch))))
 
     def await_in_jaeger(self, trace_id: str) -> None:
         time.sleep(6)
@@ -269,7 +272,8 @@ class Run:
             in_store = max(it.stored_at - it.sent_at for it in own.values())
             in_jaeger = max(it.in_jaeger_at - it.sent_at for it in own.values() if it.in_jaeger_at)
             doubled = sum(len(spans_in_jaeger(key)) > SPANS_IN_A_TRACE for key in own)
-            print(f"{step.name:<36}{len(own):>6}{len(marked & set(own)):>7}{in_store:>7.1f}{in_jaeger:>7.1f}{doubled:>8} {sorted(step.leaders)}")
+            counts = f"{len(own):>6}{len(marked & set(own)):>7}"
+            print(f"{step.name:<36}{counts}{in_store:>7.1f}{in_jaeger:>7.1f}{doubled:>8} {sorted(step.leaders)}")
             is_loss = step.wait_max == AFTER_A_LOSS
             if in_store > step.wait_max or in_jaeger > max(step.wait_max, EXPORT_TAKEOVER * is_loss) + 2:
                 wrong.append(f"{step.name}: a trace has waited too long")
@@ -304,7 +308,8 @@ def check(args: argparse.Namespace, folder: Path) -> list[str]:
               f"--rate={args.rate // COLLECTORS}", "--failing=0", f"--seed={number + 1}", f"--opening={int(time.time())}")
     traffic = Traffic()
     with (folder / "cat.log").open("wb") as warnings:
-        cat = subprocess.Popen([args.etg, "cat", "--store", STORE, "--follow", "--format", "otlp-json"], stdout=subprocess.PIPE, stderr=warnings)
+        command = [args.etg, "cat", "--store", STORE, "--follow", "--format", "otlp-json"]
+        cat = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=warnings)
     output = cat.stdout
     assert output
     in_background(lambda: traffic.follow(output))
