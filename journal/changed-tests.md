@@ -1220,3 +1220,6 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 
 `short_server_span_leaves_a_timeout_open` is the seed 5000000111, which `promises_hold_for_held_traces` leaves to it only while both are the same. Simulated names now have symbols for digits, so it was frozen again from that seed.
 It has the same spans at the same times, and is a known failure with the same message.
+
+An independent check read the change to `an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace`, which had been a known failure. It compared the numbers of spans, and now compares the spans.
+It allows a span twice, as the export by OTLP does anyway. That is accepted.

@@ -41,7 +41,7 @@ plant lost-end-stays-in-cuts is_taken_back \
 
 file=senders/src/outages.rs
 plant outage-extends-no-wait a_span_that_is_retried \
-    'begun.map(|it| it.delivered_by(due, reach_millis)).fold(due, Ord::max)' 'due'
+    'self.confirmed_at(before_queue).max(beside_queue)' 'self.confirmed_at(due)'
 plant every-outage-restarts-the-wait keep_recurring \
     'it.during.start < due' 'true'
 plant retry-looks-back-no-further 'an_error_that_is_retried use_up_the_lookback' \
@@ -410,7 +410,8 @@ plant failover-is-a-full-outage 'five_seconds_to_spare a_receiver_that_flaps' \
 file=senders/src/model.rs plant total-outage-is-not-dated-back 'in_a_crash_loop is_restarted_again_and_again' \
     'self.outages.retries_at(left, self.reach_millis, |_| true)' 'Retries::none(left)'
 plant absence-extends-no-wait 'a_quiet_sender_meets meets_a_killed_receiver_long' \
-    'begun.map(|it| it.delivered_by(due, reach_millis))' 'begun.filter(|it| it.kind != OutageKind::Absence).map(|it| it.delivered_by(due, reach_millis))'
+    'outage.delivered_by(due, reach_millis).max(*time)' \
+    'if outage.kind == OutageKind::Absence { *time } else { outage.delivered_by(due, reach_millis).max(*time) }'
 plant absence-allows-no-backoff a_quiet_sender_that_backs_off \
     'SENDER_TIMEOUT_MILLIS + BACKOFF_MILLIS_FIRST' 'SENDER_TIMEOUT_MILLIS'
 file=senders/src/outages.rs plant every-trace-may-have-lost-spans prompt_and_unmarked \
@@ -972,7 +973,7 @@ file=planner/src/receivers/queues.rs
 plant in3-queue-dies-with-its-receiver moves_with_its_queue \
     'it.queued_millis > 0' 'false'
 file=senders/src/outages.rs plant d2-failover-and-queue-add-up a_declared_failover_keeps_its_bound \
-    'OutageKind::Sender | OutageKind::Failover | OutageKind::Absence' 'OutageKind::Sender'
+    '&mut beside_queue' 'if outage.kind == OutageKind::Sender { &mut beside_queue } else { &mut before_queue }'
 file=planner/src/exposing/rules.rs
 plant 457-no-connection-is-followed whose_own_link_is_cut \
     'self.follow_connections(&mut all, blocks)' '()'

@@ -210,7 +210,7 @@ plant 15-expanding-record-is-skipped a_record_that_expands_greatly \
     'indexer.request.expansion.check_usual()' 'indexer.request.expansion.check_request(0)'
 
 file=log/src/writer.rs
-plant 16-sealed-log-takes-requests all_that_is_acknowledged_while \
+file=log/src/floors.rs plant 16-sealed-log-takes-requests all_that_is_acknowledged_while \
     'Err(StoreError::Unavailable("its store is being finished".into()))' 'Ok(())'
 
 file=etg/src/node/following.rs
@@ -405,8 +405,8 @@ plant 190-reported-number-is-used-again far_beyond_a_reported_end \
     'end.segment < reported' 'false'
 plant 190-unreported-number-is-used-again far_beyond_a_reported_end \
     'reported.saturating_add(UNREPORTED_SEGMENTS_MAX)' 'reported'
-plant 290-slow-reads-are-believed only_after_the_fence_has_fallen \
-    'began.elapsed() >= READ_TOGETHER_WITHIN' 'false'
+file=log/src/view.rs plant 290-slow-reads-are-believed only_after_the_fence_has_fallen \
+    'began.elapsed() < READ_TOGETHER_WITHIN' 'true'
 
 file=log/src/damage.rs
 plant 290-new-segments-are-given-up a_wiped_slot_is_given_up_only \

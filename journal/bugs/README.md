@@ -618,4 +618,4 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | UA1 | [A pod's 503 passes for a load balancer's, and its trace is partial without a mark](ua1-503-passes-for-a-load-balancer.md) | fixed |
 | PX1 | [The upstream of a proxy that names none is not awaited after a reply](px1-proxy-without-an-upstream.md) | fixed |
 | LK1 | [Consumer groups that only link to a message count as one](lk1-linking-groups-count-as-one.md) | open |
-| FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | partly fixed |
+| FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | fixed |
