@@ -14,4 +14,5 @@ Only exposures hold traces for a sender that stays, and this seed's senders have
 A milder form was tried: no hold runs out until some span enters after the failure, if the receiver had claimed a slot. The script still failed, probably as its paused receiver has never had a request.
 To count such a receiver too would hold an idle cluster's trace for the patience when a spare receiver is lost. That history has the same log and reports as the script's until the pause ends, and its trace is due after the hold.
 
-**Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. That has stopped failing after unrelated changes, for a reason that was not traced.
+**Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. For a while that passed, although it cut the same trace short: its sender happened to drop the request, which excuses the trace.
+Since receivers [write beside a check](../writes-in-flight.md), the request arrives again, and the scenario is a known failure too.
