@@ -1223,3 +1223,5 @@ It has the same spans at the same times, and is a known failure with the same me
 
 An independent check read the change to `an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_trace`, which had been a known failure. It compared the numbers of spans, and now compares the spans.
 It allows a span twice, as the export by OTLP does anyway. That is accepted.
+
+A second independent check read the two changes of set-up beside joining, and accepts both. The real collector does answer for 3 s after its withdrawal. The frozen scenario of SD4 has the same spans at the same times, and its demands are unchanged.
