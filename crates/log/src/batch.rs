@@ -24,8 +24,8 @@ use etg_core::Notice;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
+use crate::append_error::AppendError;
 use crate::segment::{NOTICES_MAX, REQUESTS_MAX, Request};
-use crate::writer::AppendError;
 
 /// A segment takes no more requests once they decompress to this much. A cursor counts those bytes in 32 bits.
 const DECOMPRESSED_BYTES_MAX: usize = 1 << 30;

@@ -12,12 +12,12 @@
 use etg_core::{SlotClaim, SlotEnd};
 use tokio::sync::oneshot;
 
+use crate::append_error::AppendError;
 use crate::claims;
 use crate::floors::Mark;
 use crate::log::Log;
 use crate::objects::race;
 use crate::view::View;
-use crate::writer::AppendError;
 
 /// The check that a durable segment must pass before its requests are acknowledged.
 pub struct Check {

@@ -26,13 +26,14 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use crate::append_error::AppendError;
 use crate::batch::{Batch, Gatherer, Pace, Queued};
 use crate::check::{Check, Verdict};
 use crate::health::{Health, PAUSE_MIN};
 use crate::log::Log;
 use crate::segment::Upload;
 use crate::timings::Timings;
-use crate::writer::{AppendError, Writer};
+use crate::writer::Writer;
 
 /// A write that takes longer fails its requests, even if the log is reachable. OTLP clients give up after
 /// 10 s by default.
