@@ -28,6 +28,21 @@ The longest waits followed the seed, and not the build.
 **Chosen:** the spare buffers, and one thread for each 256 MiB of the budget, which is two by default. The buffers' gain is within the noise of these runs, but their cost left the profile: clearing memory took 2%, and is no longer listed.
 A collector of 512 MB caches about 250,000 spans a second, which takes a third of a core in an incident. So two threads can still work a backlog off at several times the traffic's pace. The loss of a zone was not run again with two.
 
+## On the merged code
+
+A later comparison had two threads, and also tenants, the new rules for what to await, and larger pages of the log. It ran for 36 s at 2M spans/s, in pairs with one seed each. A third pair was lost to a busy host, which also slowed the first run of the new code.
+The new code was built with 16 units of code generation, and 436a3c48 with one.
+
+| | 436a3c48 | The new code |
+|---|---|---|
+| Sale: collectors; assemblers | 1.43, 1.28; 0.75, 0.74 | 1.43, 1.51; 0.75, 0.79 |
+| Incident: collectors; assemblers | 2.18, 2.18; 3.69, 3.53 | 2.42, 2.85; 4.77, 4.81 |
+| Sale: longest wait at the backend; on the page, s | 12.8, 12.2; 12.9, 12.1 | 13.1, 10.9; 10.0, 9.2 |
+| Incident: the same | 17.4, 16.0; 17.2, 15.5 | 16.6, 16.1; 22.0, 12.9 |
+| Sale: dollars a month for a million spans/s | 1,346, 1,360 | 1,234, 1,245 |
+
+**So collectors are still dearer than in 436a3c48, and assemblers take a third more in an incident.** Neither is traced. Leaving IDs out of names took 2% of an assembler's time, and the tenants 10% of a small run.
+
 ## Wrong guesses
 
 - The shared heap was the first suspect. A heap for each thread gained nothing.
