@@ -1225,3 +1225,10 @@ An independent check read the change to `an_error_trace_brings_the_spans_that_th
 It allows a span twice, as the export by OTLP does anyway. That is accepted.
 
 A second independent check read the two changes of set-up beside joining, and accepts both. The real collector does answer for 3 s after its withdrawal. The frozen scenario of SD4 has the same spans at the same times, and its demands are unchanged.
+
+An independent check read what the simulator's checkers allow for spans with a habit, after it had been merged. The additions apply to no other span, and were accepted.
+
+## A damaged list that was not there
+
+`the_log_keeps_what_it_takes_to_rebuild_the_list_that_a_window_waits_for` damages the pages of the newest part. In 6 of 60 runs that part was of an empty window and had no page, so the test damaged nothing and then waited in vain for the complaint.
+Its set-up now goes on until the newest part has a page. Its demands are unchanged.

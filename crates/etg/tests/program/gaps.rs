@@ -64,21 +64,30 @@ pub fn stop(world: &World, mut up: Process) {
 #[test]
 fn the_log_keeps_what_it_takes_to_rebuild_the_list_that_a_window_waits_for() {
     let (world, sender) = (World::new(0), Sender::new());
-    let mut up = world.up_receiving(&sender, SHORT);
+    let pages_of_newest_part = || -> Vec<PathBuf> {
+        let newest = world.stored("part").pop().unwrap();
+        let stem = newest.file_stem().unwrap().to_str().unwrap();
+        world.stored("page").into_iter().filter(|it| it.to_str().unwrap().contains(stem)).collect()
+    };
     let mut traces = 0;
-    // Holds begin and end all the time, so that each window reads from further on than the last.
-    up.runs_until("the log to be trimmed", || {
-        traces += 1;
-        sender.send(&timeout(traces, "seats"));
-        !segment(&world, 0).exists()
-    });
+    // A window in which nothing happened has no page to damage, so the run must end on another.
+    let pages = loop {
+        let mut up = world.up_receiving(&sender, SHORT);
+        // Holds begin and end all the time, so that each window reads from further on than the last.
+        up.runs_until("the log to be trimmed", || {
+            traces += 1;
+            sender.send(&timeout(traces, "seats"));
+            !segment(&world, 0).exists() && !pages_of_newest_part().is_empty()
+        });
+        world.kill_everything();
+        let pages = pages_of_newest_part();
+        if !pages.is_empty() {
+            break pages;
+        }
+    };
     // The newest window's list is damaged while nothing runs. If the next window has its plan already, it
     // is the one that waits.
-    world.kill_everything();
-    let newest = world.stored("part").pop().unwrap();
-    let stem = newest.file_stem().unwrap().to_str().unwrap();
-    let pages = world.stored("page").into_iter().filter(|it| it.to_str().unwrap().contains(stem));
-    pages.for_each(|page| flip_a_bit(&page, |bytes| bytes / 2));
+    pages.iter().for_each(|page| flip_a_bit(page, |bytes| bytes / 2));
 
     let mut up = world.up_receiving(&sender, SHORT);
     let status = world.await_condition("store_unavailable");
