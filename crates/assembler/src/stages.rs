@@ -1,5 +1,6 @@
 //! How long each stage on the way from a cut to the store has taken. ARCHITECTURE.md has their budget.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use prometheus_client::metrics::family::Family;
@@ -35,6 +36,19 @@ impl Stages {
         outcome
     }
 
+    /// Begins to time `count` tasks that run side by side, each of which calls the result when it has finished. The three
+    /// `stages` end when half of them, nine in ten and all have done so.
+    pub fn race(&self, stages: [&'static str; 3], count: usize) -> impl Fn() + Send + Sync {
+        let (started, finished) = (Instant::now(), AtomicUsize::new(0));
+        let ends = [count.div_ceil(2), (9 * count).div_ceil(10), count];
+        move || {
+            let finished = finished.fetch_add(1, Ordering::Relaxed) + 1;
+            for (stage, _) in stages.into_iter().zip(ends).filter(|&(_, end)| end == finished) {
+                self.observe(stage, started.elapsed());
+            }
+        }
+    }
+
     /// Adds the histograms to a scrape.
     pub fn register(&self, registry: &mut Registry) {
         registry.register(
@@ -42,5 +56,26 @@ impl Stages {
             "The time of each stage from a cut to the store",
             self.0.clone(),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_race_records_when_half_most_and_all_have_finished() {
+        let (stages, mut registry, mut page) =
+            (Stages::default(), Registry::default(), String::new());
+        let finish = stages.race(["half", "most", "all"], 20);
+        for _ in 0..20 {
+            tokio::time::advance(Duration::from_secs(1)).await;
+            finish();
+        }
+        stages.register(&mut registry);
+        prometheus_client::encoding::text::encode(&mut page, &registry).unwrap();
+        for (stage, seconds) in [("half", 10), ("most", 18), ("all", 20)] {
+            assert!(page.contains(&format!("_sum{{stage=\"{stage}\"}} {seconds}.0")), "{page}");
+        }
     }
 }

@@ -262,8 +262,12 @@ impl Driver<'_> {
             Action::Index(requests) => {
                 let calls = self.index_calls(requests);
                 let count = calls.len() as u32;
+                let finish =
+                    Arc::new(stages.race(["index_half", "index_most", "index_all"], calls.len()));
                 let start = |(place, requests)| {
-                    stages.time("index", self.index(requests, STAGGER * place / count)).boxed()
+                    let (index, finish) =
+                        (self.index(requests, STAGGER * place / count), finish.clone());
+                    stages.time("index", index).inspect(move |_| finish()).boxed()
                 };
                 (0..).zip(calls).map(start).collect()
             }

@@ -138,12 +138,15 @@ impl Driver<'_> {
         is_adopted: bool,
         enclosures: Vec<Enclosure>,
     ) -> Performed {
-        let (started, mut enclosures) = (Instant::now(), enclosures.into_iter());
-        let parts = stream::iter(plan.shards())
-            .map(|shard| self.finish_part(&plan, shard, is_adopted, enclosures.next()));
+        let stages = ["assemble_half", "assemble_most", "assemble"];
+        let finish = self.assembler.stages.race(stages, plan.shards().count());
+        let mut enclosures = enclosures.into_iter();
+        let parts = stream::iter(plan.shards()).map(|shard| {
+            self.finish_part(&plan, shard, is_adopted, enclosures.next()).inspect(|_| finish())
+        });
         let at_once = if plan.table.is_some() { usize::MAX } else { self.team().members.len() };
         let parts: Vec<_> = parts.buffer_unordered(at_once).boxed().try_collect().await?;
-        self.observe_window(&plan, started);
+        self.observe_window(&plan);
         let parts: Vec<_> = parts.into_iter().flatten().collect();
         debug!(window = plan.window.0, "window {} has all its parts", plan.window);
         let late_spans =
@@ -159,12 +162,9 @@ impl Driver<'_> {
         Ok(None)
     }
 
-    /// Records the stages of a window that was begun at `started` and has just finished.
-    fn observe_window(&self, plan: &Plan, started: Instant) {
+    /// Records how long after the reach the plan of a finished window was made.
+    fn observe_window(&self, plan: &Plan) {
         let stages = &self.assembler.stages;
-        if plan.shards > 0 {
-            stages.observe("assemble", started.elapsed());
-        }
         if let Some((table, reach)) = plan.table.as_ref().zip(plan.settings.bounds.reach.millis)
             && plan.streams.iter().any(|it| !it.owned.is_empty())
         {

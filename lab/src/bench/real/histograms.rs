@@ -14,9 +14,10 @@ pub struct Histograms(BTreeMap<(String, String), Series>);
 
 #[derive(Default, Deserialize, Serialize)]
 struct Series {
-    sum: f64,
     /// The observations up to each bound, as the bound is written.
     counts: BTreeMap<String, f64>,
+    /// The sum and the number of each node's observations, by its ID.
+    of_nodes: BTreeMap<u32, (f64, f64)>,
 }
 
 #[derive(Debug, PartialEq, Serialize)]
@@ -27,6 +28,9 @@ pub struct Row {
     pub mean: f64,
     /// The bounds of the buckets that hold the median, the 99th percentile and the largest.
     pub bounds: [f64; 3],
+    /// Of the nodes' own means, the median, the 90th percentile and the largest.
+    pub means_of_nodes: [f64; 3],
+    pub slowest_node: u32,
 }
 
 /// The metrics of a node, if it answers.
@@ -38,16 +42,16 @@ pub fn scrape(node: &Node) -> Option<String> {
 
 impl Histograms {
     /// Adds what a node has observed between two scrapes.
-    pub fn add(&mut self, role: &str, earlier: &str, later: &str) {
+    pub fn add(&mut self, node: &Node, earlier: &str, later: &str) {
         for (page, sign) in [(earlier, -1.0), (later, 1.0)] {
-            page.lines().for_each(|line| _ = self.add_line(role, line, sign));
+            page.lines().for_each(|line| _ = self.add_line(node, line, sign));
         }
     }
 
     pub fn merge(&mut self, other: Self) {
         for (name, series) in other.0 {
             let own = self.0.entry(name).or_default();
-            own.sum += series.sum;
+            own.of_nodes.extend(series.of_nodes);
             series
                 .counts
                 .into_iter()
@@ -55,7 +59,7 @@ impl Histograms {
         }
     }
 
-    fn add_line(&mut self, role: &str, line: &str, sign: f64) -> Option<()> {
+    fn add_line(&mut self, node: &Node, line: &str, sign: f64) -> Option<()> {
         let (series, value) = line.rsplit_once(' ')?;
         let (name, labels) = series.trim_end_matches('}').split_once('{').unwrap_or((series, ""));
         let name = name.strip_suffix("_bucket").or(name.strip_suffix("_sum"))?;
@@ -67,10 +71,14 @@ impl Histograms {
                 (_, value) => name = format!("{name} {value}"),
             }
         }
-        let series = self.0.entry((role.into(), name)).or_default();
+        let series = self.0.entry((node.role.clone(), name)).or_default();
+        let (sum, count) = series.of_nodes.entry(node.id).or_default();
         match bound {
             Some(bound) => *series.counts.entry(bound.into()).or_default() += value,
-            None => series.sum += value,
+            None => *sum += value,
+        }
+        if bound == Some("+Inf") {
+            *count += value;
         }
         Some(())
     }
@@ -84,11 +92,17 @@ impl Histograms {
             counts.sort_by(|a, b| a.0.total_cmp(&b.0));
             let count = counts.last().map(|it| it.1).filter(|&count| count > 0.0)?;
             let bound = |share: f64| counts[counts.partition_point(|it| it.1 < share * count)].0;
+            let active = series.of_nodes.iter().filter(|(_, (_, count))| *count > 0.0);
+            let mut means = Vec::from_iter(active.map(|(&id, (sum, count))| (sum / count, id)));
+            means.sort_by(|a, b| a.0.total_cmp(&b.0));
+            let mean_at = |percent: usize| means[(percent * means.len()).div_ceil(100) - 1].0;
             Some(Row {
                 role,
                 name,
                 count,
-                mean: series.sum / count,
+                mean: series.of_nodes.values().map(|it| it.0).sum::<f64>() / count,
+                slowest_node: means.last()?.1,
+                means_of_nodes: [50, 90, 100].map(mean_at),
                 bounds: [0.5, 0.99, 1.0].map(bound),
             })
         };
@@ -111,10 +125,13 @@ mod tests {
             )
         };
         let mut histograms = Histograms::default();
-        histograms.add("assembler", &page(900, [0, 100, 100]), &page(1_000, [99, 199, 200]));
-        histograms.add("assembler", "", &page(300, [90, 100, 100]));
+        let node = |id| Node { role: "assembler".into(), id, ..Node::default() };
+        histograms.add(&node(0), &page(900, [0, 100, 100]), &page(1_000, [99, 199, 200]));
+        histograms.add(&node(1), "", &page(300, [90, 100, 100]));
         let (role, name) = ("assembler".into(), "step_seconds pull".into());
         let bounds = [2.0, 10.0, f64::INFINITY];
-        assert_eq!(histograms.rows(), [Row { role, name, count: 200.0, mean: 2.0, bounds }]);
+        let (means_of_nodes, slowest_node) = ([1.0, 3.0, 3.0], 1);
+        let row = Row { role, name, count: 200.0, mean: 2.0, bounds, means_of_nodes, slowest_node };
+        assert_eq!(histograms.rows(), [row]);
     }
 }

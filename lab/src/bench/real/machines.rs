@@ -51,6 +51,13 @@ impl Machines {
         (all.iter().take_while(|&&it| Some(it) != self.me).count(), all.len().max(1))
     }
 
+    /// What this machine is there for.
+    pub fn part(&self) -> &'static str {
+        let lists = [&self.nodes_on, &self.bucket_on, &self.senders_on, &self.readers_on];
+        let mut parts = lists.into_iter().zip(["nodes", "bucket", "senders", "readers"]);
+        parts.find(|(list, _)| list.iter().any(|&it| Some(it) == self.me)).map_or("all", |it| it.1)
+    }
+
     pub fn meeting_address(&self) -> Option<SocketAddr> {
         Some((*self.readers_on.first()?, MEETING_PORT).into())
     }

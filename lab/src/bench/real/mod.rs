@@ -9,7 +9,7 @@
 //!   `page`. All sides find their spans with `walk`. `verdict` has `etg-judge` compare each place with the ledger. It is a pure function,
 //!   whose tests plant each kind of fault.
 //! - **Measuring.** `usage` samples the nodes' CPU time and memory, `links` their bytes to each other, and `histograms`
-//!   their metrics. `dollars` puts prices on those and on the bucket's requests.
+//!   their metrics. `dollars` puts prices on those and on the bucket's requests. `effort` says what each machine's cores did.
 //! - `trial` runs all of these, and makes a `record`. Several `machines` each run a trial, keep in step by `meetings`, and add
 //!   their records up (`run`). `arrivals` and `summary` hold the result against the demands, and `text` prints it.
 //!
@@ -23,6 +23,7 @@ mod client;
 mod crowd;
 mod demands;
 mod dollars;
+mod effort;
 mod fault;
 mod flags;
 mod histograms;

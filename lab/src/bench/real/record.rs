@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Tally;
 use super::dollars::Metered;
+use super::effort::Effort;
 use super::fault::Blow;
 use super::histograms::Histograms;
 use super::ledger::Expected;
@@ -30,6 +31,8 @@ pub struct Record {
     pub metered: Option<Metered>,
     pub bucket: Option<Troubles>,
     pub histograms: Histograms,
+    /// One for each machine.
+    pub efforts: Vec<Effort>,
 }
 
 impl Record {
@@ -50,6 +53,7 @@ impl Record {
         self.metered.iter_mut().zip(other.metered).for_each(|(sum, it)| sum.add(it));
         self.bucket.iter_mut().zip(other.bucket).for_each(|(sum, it)| sum.add(it));
         self.histograms.merge(other.histograms);
+        self.efforts.extend(other.efforts);
         self
     }
 }

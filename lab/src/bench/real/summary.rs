@@ -10,6 +10,7 @@ use super::arrivals::{Answer, Arrivals};
 use super::client::Tally;
 use super::demands::{Demands, Dollars};
 use super::dollars::Bill;
+use super::effort::Effort;
 use super::fault::Blow;
 use super::flags::Flags;
 use super::histograms;
@@ -45,6 +46,7 @@ pub struct Summary {
     pub roles: Vec<Role>,
     pub timeline: Vec<Second>,
     pub histograms: Vec<histograms::Row>,
+    pub efforts: Vec<Effort>,
     pub bill: Option<Bill>,
     pub failures: Vec<String>,
 }
@@ -116,6 +118,7 @@ impl Summary {
             timeline,
             stored_bytes: record.stored_bytes,
             histograms: record.histograms.rows(),
+            efforts: record.efforts,
             bill: record.metered.map(|it| it.bill(&record.usage)),
             failures,
         };

@@ -4,6 +4,7 @@ use std::fmt::{self, Formatter};
 
 use super::arrivals::Arrivals;
 use super::dollars::{Bill, dollars_between_zones};
+use super::effort::Effort;
 use super::flags::Place;
 use super::histograms::Row;
 use super::summary::{CLUSTER, Second, Summary, megabytes};
@@ -26,6 +27,7 @@ impl fmt::Display for Summary {
                  {waits} s longest wait {cluster_cores:>5.1} cores"
             )?;
         }
+        write_efforts(&self.efforts, f)?;
         write_histograms(&self.histograms, f)?;
         self.bill.iter().try_for_each(|bill| write_bill(bill, f))?;
         self.write_traffic(f)?;
@@ -46,13 +48,35 @@ impl fmt::Display for Summary {
 
 fn write_histograms(rows: &[Row], f: &mut Formatter<'_>) -> fmt::Result {
     if !rows.is_empty() {
-        writeln!(f, "{:<56}   count      mean  median <=  p99 <=   all <=", "Histogram")?;
-    }
-    for Row { role, name, count, mean, bounds: [median, p99, all] } in rows {
         writeln!(
             f,
-            "{role:<10}{name:<46}{count:>8}{mean:>10.3}{median:>10.3}{p99:>9.3}{all:>9.3}"
+            "{:<56}   count      mean  median <=  p99 <=   all <=  node: median     p90  slowest  ID",
+            "Histogram"
         )?;
+    }
+    for Row { role, name, count, mean, bounds, means_of_nodes, slowest_node } in rows {
+        let ([median, p99, all], [typical, p90, slowest]) = (bounds, means_of_nodes);
+        writeln!(
+            f,
+            "{role:<10}{name:<46}{count:>8}{mean:>10.3}{median:>10.3}{p99:>9.3}{all:>9.3}\
+             {typical:>14.3}{p90:>8.3}{slowest:>9.3}{slowest_node:>4}"
+        )?;
+    }
+    Ok(())
+}
+
+fn write_efforts(efforts: &[Effort], f: &mut Formatter<'_>) -> fmt::Result {
+    if !efforts.is_empty() {
+        writeln!(
+            f,
+            "Machine  % of cores: etg    lab others   disk stolen   idle  MB/s in    out  Probe ms  Assemblers"
+        )?;
+    }
+    for Effort { part, shares, bytes_per_second, probe, assemblers } in efforts {
+        let shares = shares.map(|it| format!("{:>7.0}", 100.0 * it)).concat();
+        let ([received, sent], probe) =
+            (bytes_per_second.map(|it| it / 1e6), probe.as_secs_f64() * 1e3);
+        writeln!(f, "{part:<17}{shares}{received:>9.0}{sent:>7.0}{probe:>10.1}  {assemblers:?}")?;
     }
     Ok(())
 }
