@@ -15,6 +15,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,6 +47,7 @@ type bucket struct {
 	trouble string // what happens to a share of the requests
 	share   float64
 	hanging atomic.Int64
+	keptIn  string // the folder that gets a copy of each object but the log's segments, and from which none is deleted
 
 	manifestWrites atomic.Int64
 }
@@ -54,6 +56,9 @@ func (w *World) startBucket() {
 	b := &bucket{objects: map[string]object{}, delay: w.Delay}
 	b.hasTail = func() bool { return w.Tail && w.release() == w.program } // the previous release is not what is checked
 	b.backend = http.HandlerFunc(b.serve)
+	if os.Getenv("KEEP_STORE") != "" {
+		b.keptIn = w.folder + "/kept-bucket/"
+	}
 	if program := os.Getenv("VERSITYGW"); program != "" {
 		check(os.MkdirAll(w.disk+"/s3/bkt", 0o755))
 		check(exec.Command(program, "--access", "test", "--secret", "testsecret", "--port", "127.0.0.1:7071", "--quiet", "posix", w.disk+"/s3").Start())
@@ -157,6 +162,10 @@ func (b *bucket) serve(w http.ResponseWriter, r *http.Request) {
 		}
 		b.objects[key] = object{listed{key, time.Now().UTC(), fmt.Sprintf(`"%x"`, digest(body)), len(body)}, bytes.Clone(body)}
 		w.Header().Set("ETag", b.objects[key].ETag)
+		if b.keptIn != "" && !strings.Contains(key, "/segments/") {
+			check(os.MkdirAll(path.Dir(b.keptIn+key), 0o755))
+			check(os.WriteFile(b.keptIn+key, body, 0o644))
+		}
 	case r.Method == "DELETE":
 		b.remove(key)
 		w.WriteHeader(204)
