@@ -1232,3 +1232,8 @@ An independent check read what the simulator's checkers allow for spans with a h
 
 `the_log_keeps_what_it_takes_to_rebuild_the_list_that_a_window_waits_for` damages the pages of the newest part. In 6 of 60 runs that part was of an empty window and had no page, so the test damaged nothing and then waited in vain for the complaint.
 Its set-up now goes on until the newest part has a page. Its demands are unchanged.
+
+## `etg show` of an older release
+
+In the outside check's `upgrade-*`, commands run the older release until the readers are replaced. Once the version has risen, its `etg show` exits with "written by a newer etg", as the manual says, and the check counted that as no answer (R46).
+That exit now has the excuse that `etg status` and the nodes had: the program is the older release, the manifest was rewritten, and the last line says so. Any other failure, and any failure of the new release, still counts.
