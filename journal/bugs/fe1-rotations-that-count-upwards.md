@@ -1,0 +1,21 @@
+# FE1. With a reach in lines, rotated files whose numbers count upwards are skipped
+
+**Status:** open
+
+**Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8. The release 436a3c48 follows no rotation.
+
+**How it shows.** Log4j 2 by default calls its oldest file `app.log.1`, and newer ones `.2` and `.3`. Others add a day and a count, as in `app.log.2027-01-31.9` and `.10`.
+A stream rotated twice before any collector had seen the first rotation, as they were paused or no cluster ran. The files between the open one and the live one were not read, and the positions shifted.
+
+| Names and faults | Failing traces | Result |
+|---|---|---|
+| Day and count, no cluster for 12 s | 721 | 309 were never output, and 27 were partial without a mark |
+| Upwards, random kills and pauses | 1,731 | 127 were never output, 150 twice, and 451 partial without a mark |
+| Upwards, no cluster for 12 s | 720 | The cluster halted for a file that had "grown", and named another file's stream |
+
+After the first two, the status said that every error trace is output. With a reach in time, the same input is right.
+
+**Cause.** `Rank` in `source/src/files/naming.rs` takes a higher number for an older file, and compares dated names as text. `follow_in_lines` appends only the files that rank above the open one, and forgets the others unless they match.
+A skipped file can rank above a later open one, and is then appended in the wrong place. The files' times of birth would tell the order.
+
+**Test.** `lab/checks/scripts/run ETG FE1`

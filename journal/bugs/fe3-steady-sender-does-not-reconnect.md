@@ -1,0 +1,22 @@
+# FE3 and FE4. A steady sender is not awaited if its receiver restarts as it is cut off
+
+**Status:** open
+
+**Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8 and a load average of about 50 on 32 cores.
+
+**How it shows.** Three real Collectors with their defaults send to two receivers. One Collector is cut off for 40 s. Both receivers restart during the cut, and are back within a second or two. Each run has about 690 failing traces.
+
+| | The restart comes | Partial traces | Runs |
+|---|---|---|---|
+| | Never, or 10 s into the cut | None | 8, with other second faults too |
+| FE3 | 0.3 or 0.5 s into it, by SIGKILL or SIGTERM | 62 to 93, **without a mark** | 5 |
+| FE4 | 1.5 or 3 s into it | 78 and 75, marked | 2 |
+
+The missing spans are in late records. 436a3c48 behaves as in FE3, but promised nothing for steady senders.
+
+**Cause of FE3.** The plans have no silence. The process that had the connection has ended before it could note one, and its successor knows no steady sender.
+The failure's `back` is 0.6 s after its start, so `LostReceiver::stuck` ends one backoff later. That is before `MOVED_WITHIN_MILLIS`, when `planner/src/exposing/rules.rs` would expose the resources that have not come again.
+
+**Cause of FE4**, by reading. `Faults::explain_silences` takes a silence that began up to 5 s before a failure as explained by it. Such a silence marks traces and adds no wait, although the receiver is back at once and the sender stays unheard.
+
+**Tests.** `lab/checks/scripts/run ETG FE3 FE4`
