@@ -51,12 +51,14 @@ impl RecordIndex {
         let (index, RequestFacts { expansion, has_bad_ids, resources, ends }) =
             Self::with_expansion(Format::OtlpProto, record, rules, secret)?;
         expansion.check_request(record.len())?;
+        let (ended_millis, width_millis) = ends.newest_and_width_millis();
         let outline = RequestOutline {
             spans: index.counts(),
             errors: index.error_count(),
             has_bad_ids,
             resources,
-            ended_millis: ends.newest_millis(),
+            ended_millis,
+            width_millis,
         };
         Ok((index, outline))
     }
@@ -346,6 +348,7 @@ impl Visitor for Indexer<'_> {
         let context = context_hash(level, &fields);
         if level == Level::Resource && first_span < self.spans.len() {
             self.request.resources.push(ResourceId(context as u32));
+            self.request.ends.close_export();
         }
         if !fields.is_empty() {
             self.spans[first_span..]

@@ -162,6 +162,7 @@ impl Visitor for Sizes<'_> {
     fn close(&mut self, level: Level) {
         self.expansion.close(level);
         if let (Level::Resource, Some(resources)) = (level, &mut self.resources) {
+            self.ends.close_export();
             if std::mem::replace(&mut resources.spans_before, self.spans) < self.spans {
                 resources.ids.push(resource_id(&resources.fields));
             }
@@ -231,8 +232,10 @@ pub struct RequestOutline {
     pub has_bad_ids: bool,
     /// The resources that have spans, in order.
     pub resources: Vec<ResourceId>,
-    /// When its newest span ended, in milliseconds on its host's clock. Spans that end far later than most are left out.
+    /// When its newest spans ended, in milliseconds on their hosts' clocks. Those of clocks that are ahead of most are left out.
     pub ended_millis: Option<u64>,
+    /// By how much its oldest span ended before that.
+    pub width_millis: u64,
 }
 
 impl RequestOutline {
@@ -245,12 +248,14 @@ impl RequestOutline {
         let Sizes { spans, invalid_spans, errors, has_bad_ids, ends, expansion, resources, .. } =
             Sizes::of(format, request, rules, rules.map(|_| Resources::default()))?;
         expansion.check_request(request.len())?;
+        let (ended_millis, width_millis) = ends.newest_and_width_millis();
         Ok(Self {
             spans: SpanCounts { valid: spans, invalid: invalid_spans },
             errors,
             has_bad_ids,
             resources: resources.unwrap_or_default().ids,
-            ended_millis: ends.newest_millis(),
+            ended_millis,
+            width_millis,
         })
     }
 }

@@ -7,6 +7,8 @@
 //! - A queue's lag grows by at most a second in a second. A median that moves faster has *jumped* to another clock, and the excess
 //!   stays as it was.
 //! - SDKs hold their spans for up to 5 s. So a smaller excess shows a new queue only if every recent request has it.
+//! - A queue delays a request's oldest spans as much as its newest. If only the newest get older, the traffic has thinned out, and no span
+//!   enters later than spans usually do. So an excess counts only while the oldest spans are overdue too.
 //!
 //! For example, the usual lag is 1 s, and the median has grown to 11 s. If the hosts' clocks are now set 60 s ahead, the median jumps
 //! to -49 s, and the requests still count as queued for 10 s.
@@ -37,6 +39,8 @@ pub struct Sample {
     /// When its spans ended, on their hosts' clocks.
     pub ended_millis: i64,
     pub lag_millis: i64,
+    /// By how much its oldest span ended before that.
+    pub width_millis: i64,
 }
 
 pub struct Lag {
@@ -46,6 +50,8 @@ pub struct Lag {
     usual_millis: i64,
     /// The sum of the jumps since the excess was last small.
     jumped_millis: i64,
+    /// The highest median of the requests' widths, up to what SDKs explain. It drifts down as the usual lag drifts up.
+    usual_width_millis: i64,
     drifted_at: Instant,
     /// The latest median of the recent requests' ends.
     pub newest_end_millis: i64,
@@ -58,6 +64,7 @@ impl Lag {
             median_millis: first.lag_millis,
             usual_millis: first.lag_millis,
             jumped_millis: 0,
+            usual_width_millis: 0,
             drifted_at: first.arrived_at,
             newest_end_millis: first.ended_millis,
         }
@@ -95,6 +102,8 @@ impl Lag {
         self.drift(sample.arrived_at);
         if self.recent.len() >= RECENT_MIN {
             self.usual_millis += (self.median_millis - self.usual_millis()).min(0);
+            let width_millis = self.median(|it| it.width_millis).min(EXPORT_MILLIS);
+            self.usual_width_millis = self.usual_width_millis.max(width_millis);
         }
         let has_advanced = end_millis > self.newest_end_millis;
         self.newest_end_millis = self.newest_end_millis.max(end_millis);
@@ -105,6 +114,7 @@ impl Lag {
     fn drift(&mut self, now: Instant) {
         let periods = (now - self.drifted_at).div_duration_f64(DRIFT_PERIOD) as u32;
         self.drifted_at += DRIFT_PERIOD * periods;
+        self.usual_width_millis = 0.max(self.usual_width_millis - i64::from(periods));
         if self.median_millis - self.usual_millis() < EXPORT_MILLIS {
             self.usual_millis += i64::from(periods);
         }
@@ -165,6 +175,13 @@ impl Lag {
         let lag_millis = self.median_millis + from_median.clamp(-JITTER_MILLIS, JITTER_MILLIS);
         (is_still_behind || self.is_above(base_millis))
             .then(|| Duration::from_millis(lag_millis.abs_diff(base_millis)))
+    }
+
+    /// Whether the oldest spans of several recent requests have come later than the oldest usually do. One may have a slow clock.
+    pub fn has_overdue_spans(&self) -> bool {
+        let overdue_millis = self.usual_millis() + self.usual_width_millis + GROWTH_MILLIS_MIN;
+        self.recent.iter().filter(|it| it.lag_millis + it.width_millis >= overdue_millis).count()
+            > 1
     }
 
     /// How many of the recent requests have arrived `since` then.

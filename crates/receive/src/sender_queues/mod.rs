@@ -70,6 +70,21 @@ impl Drop for InFlight<'_> {
     }
 }
 
+/// When the spans of a request have ended, on their hosts' clocks.
+#[derive(Clone, Copy)]
+pub struct Ends {
+    pub newest_millis: u64,
+    /// By how much the oldest has ended before that.
+    pub width_millis: u64,
+}
+
+/// That of spans which have all ended in this millisecond.
+impl From<u64> for Ends {
+    fn from(newest_millis: u64) -> Self {
+        Self { newest_millis, width_millis: 0 }
+    }
+}
+
 /// What a request shows of its sender.
 #[derive(Default)]
 pub struct Standing {
@@ -157,19 +172,19 @@ impl SenderQueues {
         InFlight { of_sender, queues: self, began_at: Instant::now() }
     }
 
-    /// A request that `began_at` this time has arrived whole. It has these `resources`, and its newest spans have ended at
-    /// `ended_millis` on their hosts' clocks.
+    /// A request that `began_at` this time has arrived whole. It has these `resources`, and its spans have these `ends`.
     pub fn on_request(
         &self,
         pace: &Pace,
         began_at: Instant,
         resources: &[ResourceId],
-        ended_millis: u64,
+        ends: impl Into<Ends>,
     ) -> Standing {
         let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
-        let ended_millis = ended_millis as i64;
+        let Ends { newest_millis, width_millis } = ends.into();
+        let (ended_millis, width_millis) = (newest_millis as i64, width_millis as i64);
         let lag_millis = state.lag_millis(now, ended_millis);
-        let sample = Sample { arrived_at: now, ended_millis, lag_millis };
+        let sample = Sample { arrived_at: now, ended_millis, lag_millis, width_millis };
         state.senders.link(pace, resources, now);
         let (mut expected_millis, mut recovered_millis) = (None, None);
         state.senders.for_each_track(pace, resources, |track| {
