@@ -7,6 +7,7 @@
 //! | Fault | Spans enter by | With `--failover` | With `--sender-retry` |
 //! |---|---|---|---|
 //! | A stall, or a slow write | Its end, and as long again for a stall | The same | The same |
+//! | A write that is late by under 2 s | As much later as the write was, at most | The same | The same |
 //! | A receiver fails | 20 s later. After that, one try and one rest later for as long as it is away | That time and one rest later | That time later |
 //! | It fails while others are lost | One try and one rest later for each of them | As if it were alone | As if it were alone |
 //! | It is cut off, and no other is reached | As if it had failed. Its senders are stuck until one is heard | The same | The same |
@@ -39,6 +40,8 @@ const OPEN_SILENCES_MAX: usize = 64;
 const LOST_IN_A_ROW_MAX: usize = 4;
 /// Once a slow write is done, a sender's next request has entered within this time.
 const NEXT_REQUEST_MILLIS: u64 = 500;
+/// No sender gives a request up this soon. So a write that is late by less delays the requests behind it by no more than its own lateness.
+const BRIEF_WRITE_MILLIS_MAX: u64 = 2_000;
 /// Two checks at HAProxy's default interval take up to 4 s.
 const DISCOVERY_MILLIS_MIN: u64 = 5_000;
 /// A Kafka producer's usual timeout. An outage in which a silent broker was given up has lasted at least this long.
@@ -246,8 +249,12 @@ impl Derived<'_> {
             Cause::SlowWrite(millis, at_millis) => {
                 // A sender that has cancelled its request rests before it goes on with those behind it.
                 let rest_millis = if millis >= LOSS_MILLIS_MIN { BACKOFF_MILLIS_FIRST } else { 0 };
-                self.outages
-                    .record(OutageKind::Stall, start..end.plus(rest_millis + NEXT_REQUEST_MILLIS));
+                let outage = Outage::new(
+                    OutageKind::Stall,
+                    start..end.plus(rest_millis + NEXT_REQUEST_MILLIS),
+                );
+                let delay_millis = (millis < BRIEF_WRITE_MILLIS_MAX).then_some(millis);
+                self.outages.add(Outage { delay_millis, ..outage });
                 self.hold_requests_up(during, millis, at_millis);
             }
             Cause::Failure(ref failure) => self.add_failure(during, failure),
