@@ -79,7 +79,7 @@ was doing other work too. Every answer was right.
 - [Calls are for news](calls-for-news.md): a cut asks the receivers and reads one object, and a write is followed by two reads.
 - [The wait until a plan](the-wait-until-a-plan.md): six causes of long waits on a bucket, traced cut by cut.
 - [Few, large receivers](few-large-receivers.md): uploads beside the writer, an interval that follows the load, workers, and full batches in one step.
-- [The longest waits without a fault](waits-without-a-fault.md): they come from reported queues and slow writes, and not from the bucket's tail.
+- [The longest waits without a fault](waits-without-a-fault.md): they came from false queues and slow writes, and not from the bucket's tail.
 - [Writes in flight](writes-in-flight.md): the next segment beside the last check, a bucket that takes a second, and fewer reports and reads.
 - [Hedged requests](hedged-requests.md): a slow request to a bucket is sent again after the p95, and a create is told from its own copy by metadata.
 - [A bucket](bucket.md): its conditional write is tested at the start, and receipts keep a repair from changing a trace.

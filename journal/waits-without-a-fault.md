@@ -23,7 +23,7 @@ These are four runs of 40 s on a quiet machine with 32 cores. Each cell has the 
 
 Run 4 was like run 2, but a receiver reported a stall of 3.8 s. Its median was 9.2 s and its longest wait 13.4 s.
 
-**The guess was wrong: hedging does cut the bucket's tail off.** No hedged request took over 0.9 s, and none of an assembler over 0.63 s. Two other causes make the long waits, and both are open.
+**The guess was wrong: hedging does cut the bucket's tail off.** No hedged request took over 0.9 s, and none of an assembler over 0.63 s. Two other causes made the long waits. [Both are fixed](#the-false-queues).
 
 1. **Receivers report queues that have no slow answers behind them.** In all four runs, a queue of 4.6 to 5.4 s was reported about 4 s after the traffic had ended, while no answer took over 0.75 s. That made the longest wait in three runs.
    SDKs then send what they still hold, so the spans' age grows. In run 2, a queue of 1.4 s in the middle of the traffic made a wait of 10.3 s. In run 4, one of 1.8 s stayed for the 30 s after the stall.
@@ -54,3 +54,32 @@ None of these was timed by itself, and none shows in the longest wait at 2M.
 But in the frozen scenario `first_write_after_a_drain_on_a_slow_bucket` a segment was then fetched four times, and the cause was not traced.
 
 At first, readers of any store looked ahead less. `a_shard_runs_ahead_of_a_slow_one` then had only four open windows, probably because the simulated reader's requests shift the random latencies. Only a bucket's readers do so now.
+
+## The false queues
+
+The lag rose for two reasons, which have one shape: a request's newest spans got older, and its oldest did not.
+
+1. **A fast clock set the usual lag.** One host in fifty is up to 2 s off, and a request was dated by its newest span. Once such a host had been in most of 15 requests, the lowest lag was 2 s too low for a quarter of an hour.
+2. **The traffic thinned out.** After an incident only timed-out callees go on. Their SDKs hold each span for up to 5 s, and their times keep advancing, so they did not count as standing still.
+
+The generator's exports at 2M spans/s were batched as the lab does, and replayed through the receiver's detector with answers every 250 ms. That is seven seeds of 25 s, four with the incident, and four ways to assign hosts to 18 Collectors. No Collector had a queue.
+
+| Of 504 Collectors | Held back in the traffic | After it | Longest, s |
+|---|---|---|---|
+| Before | 9 | 36 | 7.4 |
+| A request is dated by the upper quartile of its exports' newest spans | 0 | 44 | 5.7 |
+| A queue needs two recent requests whose oldest spans are 1.5 s older than usual | 5 | 18 | 6.7 |
+| **Both** | 0 | 0 | 0 |
+
+The second rule hides a real queue only while no span enters over 6.5 s after its end, which an SDK with its default timer could always do unnoticed. So the usual width of a request counts for 5 s at most, and is a median. Otherwise one phone's old span would hide a queue.
+
+- The quartile alone makes thin traffic worse, as the few exports of a batch are then all old.
+- At first the wait was cut to the excess of the single oldest span. One slow clock then still held one of 144 Collectors back by 3.5 s.
+- To demand that a sender has all its requests in flight was rejected on paper. The largest Collector is near that all day, and behind a balancer no receiver can see it.
+- To delete the detector was rejected too. Following senders' progress sees a queue only from 5.5 s on, when a span that its SDK has held for 5 s is long overdue.
+
+## Slow writes
+
+A slow write is awaited twice: time is not confirmed while it hangs, and the requests behind it get time afterwards. The second wait lasted until 0.5 s after the cut that found the write, however little it was late.
+A sender's queue is first in, first out, so nothing behind the write is delayed by more than the write was. That now bounds the wait, below the 2 s from which a sender may give up.
+A write that is 0.55 s late delays a trace by 0.55 s in place of 1.44 s (calculated by the model). Most of that is the first wait, which only a quicker write can shorten.
