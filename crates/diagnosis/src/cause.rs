@@ -2,9 +2,11 @@
 
 use std::borrow::Cow;
 use std::net::IpAddr;
+use std::sync::LazyLock;
 
 use etg_conventions::{Ending, GrpcStatus, Key};
 use etg_trace::{Span, without_ids};
+use memchr::memmem::Finder;
 
 use crate::text::truncated;
 
@@ -85,6 +87,13 @@ impl Cause {
 /// other one does.
 pub fn is_about_errors(key: &str) -> bool {
     key.contains("error") || matches!(key, "exception.type" | "exception.message")
+}
+
+/// Whether a key that [is about errors](is_about_errors) may be among these encoded `attributes`.
+pub fn may_be_about_errors(attributes: &[u8]) -> bool {
+    static WORDS: LazyLock<[Finder; 2]> =
+        LazyLock::new(|| ["error", "exception."].map(Finder::new));
+    WORDS.iter().any(|word| word.find(attributes).is_some())
 }
 
 /// Whether `span` has asked a peer for something. Node.js makes an internal span for each attempt to connect. An internal span

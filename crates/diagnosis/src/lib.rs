@@ -44,7 +44,7 @@ mod traffic;
 mod usual;
 
 pub use blame::{Blame, Blames};
-pub use cause::is_about_errors;
+pub use cause::{is_about_errors, may_be_about_errors};
 pub use course::{Course, History};
 pub use difference::{Difference, differences};
 pub use features::{Features, Site};

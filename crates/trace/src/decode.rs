@@ -9,7 +9,7 @@ use etg_otlp::proto::trace::v1 as otlp;
 use etg_span::otlp::{Facts, write_item};
 use etg_span::{Format, Rules, TraceId, line};
 
-use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp, in_place};
+use crate::{Event, Link, Span, Tag, Trace, Value, from_otlp, in_place, outline};
 
 /// The attributes in which libraries put an error message, if not in the status. The first one
 /// present is used.
@@ -106,6 +106,17 @@ impl Decoder {
         }
         find_message(span);
         Some(())
+    }
+
+    /// The [outline](Span::take_outline) that a bare span would have without an error, and with no service. It does say
+    /// whether it is an error. This is several times quicker than [`Self::read_bare`], since it only shows the key and the text
+    /// of each of the span's own [searched tags](Span::searched_tags_but_service) to `visit`.
+    ///
+    /// It is `None` for any but a usual span in protobuf. What was shown by then does not count.
+    #[inline(always)]
+    pub fn skim<'a>(&self, bytes: &'a [u8], visit: impl FnMut(&[u8], &[u8])) -> Option<Span<'a>> {
+        let rules = Some(self.encoder.rules()).filter(|_| self.format == Format::OtlpProto)?;
+        outline::of_span(bytes, rules, visit)
     }
 
     /// Fills an empty `span`.

@@ -18,8 +18,10 @@ pub fn kind(number: i32) -> &'static str {
 }
 
 /// A span's ID as a number.
+#[inline]
 pub fn span_id(bytes: &[u8]) -> u64 {
-    bytes.iter().fold(0, |id, &byte| id << 8 | u64::from(byte))
+    let of_any_length = |_| bytes.iter().fold(0, |id, &byte| id << 8 | u64::from(byte));
+    bytes.try_into().map_or_else(of_any_length, u64::from_be_bytes)
 }
 
 /// The name of a resource's service, and its other attributes.
@@ -63,12 +65,23 @@ pub(crate) fn own_fields<'a>(
     message: &'a str,
     trace_state: &'a str,
 ) -> impl Iterator<Item = Tag<'a>> {
-    with_text([
+    with_text(own_texts(kind, code, message, trace_state))
+}
+
+/// The keys and the texts of [`own_fields`]. An empty text makes no tag.
+#[inline]
+pub(crate) fn own_texts<'a>(
+    kind: &'a str,
+    code: i32,
+    message: &'a str,
+    trace_state: &'a str,
+) -> [(&'a str, &'a str); 4] {
+    [
         ("span.kind", kind),
         (STATUS_CODE, ["", "OK", "ERROR"].get(code as usize).unwrap_or(&"")),
         (STATUS_DESCRIPTION, message),
         ("w3c.tracestate", trace_state),
-    ])
+    ]
 }
 
 fn with_text<'a, const N: usize>(pairs: [(&'a str, &'a str); N]) -> impl Iterator<Item = Tag<'a>> {

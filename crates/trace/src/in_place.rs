@@ -48,7 +48,7 @@ pub(crate) fn span_of<'a>(item: &'a [u8], rules: &Rules) -> Option<Span<'a>> {
 }
 
 /// The fields of the `Resource` or the `InstrumentationScope` in a `context`.
-fn inner(context: &[u8]) -> Option<Fields<'_>> {
+pub(crate) fn inner(context: &[u8]) -> Option<Fields<'_>> {
     let (mut fields, mut inner) = (Fields(context), None);
     while !fields.0.is_empty() {
         match fields.read()? {
@@ -91,7 +91,7 @@ fn text(bytes: &[u8]) -> Option<&str> {
     str::from_utf8(bytes).ok()
 }
 
-fn tag(pair: &[u8]) -> Option<Tag<'_>> {
+pub(crate) fn tag(pair: &[u8]) -> Option<Tag<'_>> {
     let mut fields = Fields(pair);
     let ((1, Bytes(key)), (2, Bytes(any)), []) = (fields.read()?, fields.read()?, fields.0) else {
         return None;
@@ -148,16 +148,16 @@ fn code_and_message(status: &[u8]) -> Option<(i32, &str)> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::Decoder;
 
-    const REQUEST: &str = r#"{"resourceSpans": [{
+    pub(crate) const REQUEST: &str = r#"{"resourceSpans": [{
         "resource": {"attributes": [{"key": "service.name", "value": {"stringValue": "shop"}}, {"key": "up", "value": {"boolValue": true}}]},
         "scopeSpans": [{"scope": {"name": "lib", "version": "1", "attributes": [{"key": "n", "value": {"intValue": "-3"}}]}, "spans": [{
             "traceId": "11111111111111111111111111111111", "spanId": "2222222222222222", "parentSpanId": "3333333333333333",
             "traceState": "a=b", "name": "pay", "kind": 3, "startTimeUnixNano": "5", "endTimeUnixNano": "9", "flags": 1,
-            "attributes": [{"key": "f", "value": {"doubleValue": 0.5}}, {"key": "l", "value": {"arrayValue": {"values": [{"intValue": 1}]}}}],
+            "attributes": [{"key": "span.kind", "value": {"stringValue": "x"}}, {"key": "n", "value": {"intValue": 300}}, {"key": "error", "value": {"boolValue": false}}, {"key": "f", "value": {"doubleValue": 0.5}}, {"key": "l", "value": {"arrayValue": {"values": [{"intValue": 1}]}}}],
             "events": [{"name": "exception", "timeUnixNano": "6", "attributes": [{"key": "b", "value": {"bytesValue": "AA=="}}]}],
             "links": [{"traceId": "44444444444444444444444444444444", "spanId": "5555555555555555"}],
             "status": {"code": 2, "message": "no"}}]}]}]}"#;

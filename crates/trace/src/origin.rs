@@ -14,6 +14,8 @@
 //!
 //! So if a checkout gets a 404 for a coupon, and then cannot reach the pricing service, its failure began in the second call.
 
+use std::cell::OnceCell;
+
 use etg_otlp::mentions_cancellation;
 
 use crate::call_order::TreeNode;
@@ -46,7 +48,17 @@ struct Suspect {
     span: usize,
     /// Where its failure began.
     origin: usize,
-    kind: ErrorKind,
+    /// The topmost error span on the way there. Its kind is the suspect's.
+    error: usize,
+}
+
+/// The kinds of a trace's error spans. Each takes a search of the span's texts, and most never matter, so they are found on demand.
+struct Kinds<'a>(&'a [Span<'a>], Vec<OnceCell<ErrorKind>>);
+
+impl Kinds<'_> {
+    fn of(&self, suspect: &Suspect) -> ErrorKind {
+        *self.1[suspect.error].get_or_init(|| ErrorKind::of(&self.0[suspect.error]))
+    }
 }
 
 /// The index of the span in which the failure began, if there is an error span. `places` is the call order.
@@ -55,6 +67,7 @@ pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
     // deeper than itself, and they are on top of this stack.
     let (mut stack, mut suspects) = (Vec::<(usize, Suspect)>::new(), Vec::new());
     let mut last_call_start = vec![0; spans.len()];
+    let kinds = &Kinds(spans, vec![OnceCell::new(); spans.len()]);
     for place in places.iter().rev() {
         let span = &spans[place.span];
         if let Some(parent) = place.parent {
@@ -64,31 +77,35 @@ pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
         while let Some((_, child)) = stack.pop_if(|(depth, _)| *depth > place.depth) {
             let call = &spans[child.span];
             let has_succeeded = !call.is_error && matches!(call.kind, "client" | "producer");
-            let is_handled = child.kind == ErrorKind::Refusal
-                && call.end_nanos() <= last_call_start[place.span]
-                && call.start_nanos < last_call_start[place.span];
+            let is_handled = call.end_nanos() <= last_call_start[place.span]
+                && call.start_nanos < last_call_start[place.span]
+                && kinds.of(&child) == ErrorKind::Refusal;
             let is_reply = call.tags.iter().any(|tag| tag.key == REPLY_KEY);
             if !(span.is_error && (has_succeeded || is_handled || is_reply)) {
                 suspects.push(child);
             }
         }
-        let cause = likeliest(spans, &suspects);
+        let cause = likeliest(kinds, &suspects);
         let suspect = match span.is_error {
-            true => Some((cause.map_or(place.span, |it| it.origin), ErrorKind::of(span))),
-            false => cause.map(|it| (it.origin, it.kind)),
+            true => Some((cause.map_or(place.span, |it| it.origin), place.span)),
+            false => cause.map(|it| (it.origin, it.error)),
         };
         stack.extend(
-            suspect.map(|(origin, kind)| (place.depth, Suspect { span: place.span, origin, kind })),
+            suspect
+                .map(|(origin, error)| (place.depth, Suspect { span: place.span, origin, error })),
         );
     }
     // Spans whose parent is missing count only if the entry's own tree has no error.
     let tops = Vec::from_iter(stack.iter().rev().map(|&(_, top)| top));
     let of_entry = tops.first().filter(|top| top.span == places[0].span).copied();
-    Some(of_entry.or_else(|| likeliest(spans, &tops))?.origin)
+    Some(of_entry.or_else(|| likeliest(kinds, &tops))?.origin)
 }
 
-fn likeliest(spans: &[Span], siblings: &[Suspect]) -> Option<Suspect> {
-    let rank = |it: &Suspect| (!spans[it.span].is_error, it.kind);
+fn likeliest(kinds @ &Kinds(spans, _): &Kinds, siblings: &[Suspect]) -> Option<Suspect> {
+    if siblings.len() <= 1 {
+        return siblings.first().copied();
+    }
+    let rank = |it: &Suspect| (!spans[it.span].is_error, kinds.of(it));
     let best = siblings.iter().map(rank).min()?;
     let likely = || siblings.iter().filter(|it| rank(it) == best);
     let last = likely().max_by_key(|it| spans[it.span].end_nanos())?;

@@ -9,7 +9,11 @@ use etg_span::TraceId;
 use crate::shared_ids::Identity;
 use crate::times::Timing;
 
+/// The attribute of a resource that names its service.
+pub const SERVICE_KEY: &str = "service.name";
 const KIND_KEY: &str = "span.kind";
+/// The name of an event is searched as a tag with this key.
+pub(crate) const EVENT_KEY: &str = "event";
 /// Marks the spans in which Python's ASGI servers send a response.
 pub(crate) const REPLY_KEY: &str = "asgi.event.type";
 
@@ -100,7 +104,7 @@ impl<'a> Span<'a> {
         if self.is_error {
             return std::mem::take(self);
         }
-        let is_read = |tag: &Tag| [KIND_KEY, REPLY_KEY].contains(&&*tag.key);
+        let is_read = |tag: &Tag| is_outlined(tag.key.as_bytes());
         Self {
             service: std::mem::take(&mut self.service),
             operation: std::mem::take(&mut self.operation),
@@ -168,9 +172,14 @@ impl<'a> Span<'a> {
 
     /// Every key and value that a search considers: all that the page or Jaeger's API shows as a tag.
     pub fn searched_tags(&self) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
+        self.searched_tags_but_service().chain([(SERVICE_KEY, Cow::Borrowed(&*self.service))])
+    }
+
+    /// The same without the name of its service.
+    pub fn searched_tags_but_service(&self) -> impl Iterator<Item = (&str, Cow<'_, str>)> {
         let tags = self.all_tags().chain(&self.fields).map(|tag| (&*tag.key, tag.value.text()));
-        let events = self.events.iter().map(|event| ("event", Cow::Borrowed(&*event.name)));
-        tags.chain(events).chain([("service.name", Cow::Borrowed(&*self.service))])
+        let events = self.events.iter().map(|event| (EVENT_KEY, Cow::Borrowed(&*event.name)));
+        tags.chain(events)
     }
 
     /// Whether the span has this tag. `error=true` matches every error span, however it is marked.
@@ -180,6 +189,12 @@ impl<'a> Span<'a> {
         }
         self.searched_tags().any(|tag| tag.0 == key && tag.1 == value)
     }
+}
+
+/// Whether the [outline](Span::take_outline) of a span without an error keeps the attribute with this `key`.
+#[inline(always)]
+pub(crate) fn is_outlined(key: &[u8]) -> bool {
+    key == KIND_KEY.as_bytes() || key == REPLY_KEY.as_bytes()
 }
 
 impl Value<'_> {

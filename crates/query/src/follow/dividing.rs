@@ -141,7 +141,7 @@ impl<'a, 'b> Division<'a, 'b> {
         let encoded = postcard::to_stdvec(&stretches)?;
         deliver(stretches);
         // If this fails, the others index the part when their patience ends.
-        _ = runtime.block_on(store.write_part_index(&name, encoded));
+        _ = runtime.block_on(store.write_part_index(&name, zstd::bulk::compress(&encoded, 1)?));
         drop(turn);
         self.published.lock().unwrap().push_back((Instant::now(), name));
         Ok(())
@@ -157,7 +157,8 @@ impl<'a, 'b> Division<'a, 'b> {
             let is_overdue =
                 began.elapsed() > patience.max(2 * self.pace.lock().unwrap().time_per_part());
             if let Ok(Some(bytes)) = self.app.runtime.block_on(self.source.store.part_index(name)) {
-                return Ok(postcard::from_bytes(&bytes).ok());
+                let encoded = zstd::decode_all(&bytes[..]).ok();
+                return Ok(encoded.and_then(|it| postcard::from_bytes(&it).ok()));
             } else if is_overdue {
                 return Ok(None);
             }

@@ -2,6 +2,7 @@
 //!
 //! A query reads every segment, and a merge rewrites every byte. So adjacent segments are merged only if the result is
 //! [`GROWTH_MIN`] times the largest of them. A byte is then rewritten about four times, and a few dozen segments are unfinished.
+//! In an incident segments come so quickly that it pays to [wait](PATIENCE) for more, and a byte is rewritten only twice.
 
 use std::io::BufWriter;
 use std::sync::Arc;
@@ -13,10 +14,15 @@ use super::schema::Limits;
 use super::state::{Index, State};
 use super::storage::merge::{link_of, merge};
 use super::storage::segment::{Body, Segment};
+use super::storage::table::TableWriter;
+use super::storage::tournament::PLAYERS_MAX;
 
 const GROWTH_MIN: u64 = 7;
 const INPUTS_MIN: usize = 8;
 const INPUTS_MAX: usize = 64;
+/// A merge waits until it has so many inputs, or the first of them is this old.
+const INPUTS_AWAITED: usize = 40;
+const PATIENCE: Duration = Duration::from_secs(30);
 /// Up to this size, a merge costs less than reading its inputs one by one.
 const TINY_BYTES: u64 = 128 << 10;
 /// A merge of segments in memory stays there up to this size.
@@ -97,7 +103,7 @@ impl State {
             .segment_bytes
             .min(self.snapshot.progress.dropped_until.map_or(u64::MAX, |_| share()));
         let mut bytes = 0;
-        let last = run.iter().position(|it| {
+        let last = run.iter().take(PLAYERS_MAX).position(|it| {
             bytes += it.bytes;
             bytes >= bytes_min || it.head.rows().end - run[0].head.first_row >= limits.segment_rows
         })?;
@@ -108,9 +114,11 @@ impl State {
 /// The longest beginning of `run` that is worth a merge.
 fn worth_merging(run: &[Arc<Segment>], growth_min: u64) -> Option<&[Arc<Segment>]> {
     let (mut bytes, mut largest, mut best) = (0, 0, None);
+    let is_due = growth_min < GROWTH_MIN || run.first()?.made_at.elapsed() > PATIENCE;
     for (count, segment) in (1..=INPUTS_MAX).zip(run) {
         (bytes, largest) = (bytes + segment.bytes, segment.bytes.max(largest));
-        if count >= INPUTS_MIN && (bytes >= growth_min * largest || bytes <= TINY_BYTES) {
+        let is_ripe = bytes >= growth_min * largest && (is_due || count >= INPUTS_AWAITED);
+        if count >= INPUTS_MIN && (is_ripe || bytes <= TINY_BYTES) {
             best = Some(&run[..count]);
         }
     }
@@ -159,13 +167,16 @@ impl Index {
     fn merged(&self, Job { inputs, is_finished, is_saved }: &Job) -> Result<Segment> {
         let link = link_of(inputs, *is_finished);
         let (head, bytes, body) = if *is_saved {
-            let write =
-                |file: &_| merge(inputs, link, &mut BufWriter::with_capacity(256 << 10, file));
+            let write = |file: &_| {
+                let mut out = BufWriter::with_capacity(256 << 10, file);
+                merge(inputs, link, TableWriter::new(&mut out, true))
+            };
             let (file, head) = self.folder.write(link, bytes_of(inputs), write)?;
             (head, file.metadata()?.len(), Body::File(file.into()))
         } else {
             let mut bytes = Vec::new();
-            (merge(inputs, link, &mut bytes)?, bytes.len() as u64, Body::Memory(bytes.into()))
+            let head = merge(inputs, link, TableWriter::new(&mut bytes, false))?;
+            (head, bytes.len() as u64, Body::Memory(bytes.into()))
         };
         let mut segment = Segment::new(&self.snapshot().backend, head, body, bytes);
         segment.made_at = inputs[0].made_at;

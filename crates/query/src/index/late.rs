@@ -151,7 +151,7 @@ fn add_merged_row(
     take_back_calls(&loaded, format, row, builder);
     let Some(trace) = loaded.decoder(format).trace(loaded.items(format)) else { return Ok(None) };
     builder.add_calls(&trace, loaded.part(), 1);
-    trace.spans().iter().for_each(|span| builder.add_span_terms(span));
+    trace.spans().iter().for_each(|span| builder.add_terms_of_tags(span));
     let about = About {
         kind: Kind::Merged(*first_row),
         window: reader.progress.checkpoint.window,

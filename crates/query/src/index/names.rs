@@ -8,7 +8,7 @@ use anyhow::Result;
 
 use super::schema::{CALLS_SLOT_NANOS, signed};
 use super::snapshot::Snapshot;
-use super::storage::rows::{CallCounts, Names};
+use super::storage::rows::{CallCounts, Names, Usage};
 use super::storage::segment::{Segment, Tab};
 use super::storage::table::keys;
 use super::terms::Fact;
@@ -83,7 +83,7 @@ impl Snapshot {
             let gone =
                 if tab == Tab::Calls { family.calls_gone(segment)? } else { CallCounts::new() };
             for entry in segment.scan(tab, keys(range.clone())).entries() {
-                let (key, Names { names, calls, last_window }) = entry?;
+                let (key, Names::<String> { names, usage: Usage { calls, last_window } }) = entry?;
                 let (all, bytes, is_cut) = &mut *all.lock().unwrap();
                 if last_window >= low_watermark {
                     *bytes += if all.contains_key(&names) { 0 } else { length(&names) };

@@ -6,15 +6,17 @@ use std::ops::RangeInclusive;
 use etg_diagnosis::Class;
 use etg_otlp::{KEPT_TEXT_BYTES, abbreviate};
 use etg_span::TraceId;
-use etg_trace::Span;
+use etg_trace::{SERVICE_KEY, Span};
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
 use super::storage::rows::Kind;
 
 /// Among a billion terms, one search in 72 million hits a hash collision.
-const TERM_BITS: u32 = 56;
+pub const TERM_BITS: u32 = 56;
 /// A row has its ID, which is compared. So a collision only costs a look at that.
 const ID_BITS: u32 = 35;
+/// The terms of the kinds of rows come after all IDs.
+pub const ID_TERM_BITS: u32 = ID_BITS + 3;
 /// Durations are clamped to this range before they are bucketed. A search looks up every bucket
 /// that it allows, so there must be few buckets.
 const DURATION_MICROS: RangeInclusive<u64> = 1 << 7..=1 << 26;
@@ -49,20 +51,6 @@ pub enum Fact<'a> {
     Duration(Option<&'a str>, u64),
 }
 
-impl Fact<'_> {
-    /// Visits the facts of `span`, apart from those of its resource and its scope.
-    #[inline]
-    pub fn for_each_of(span: &Span, mut visit: impl FnMut(Fact)) {
-        visit(Fact::Service(&span.service));
-        visit(Fact::Operation(&span.operation));
-        visit(Fact::ServiceOperation(&span.service, &span.operation));
-        if span.is_error {
-            visit(Fact::FailingService(&span.service));
-        }
-        span.searched_tags().for_each(|(key, value)| visit(Fact::Tag(key, &value)));
-    }
-}
-
 /// The hash function of one index. Its seed is secret, so producers cannot craft collisions.
 #[derive(Clone, Copy, Debug)]
 pub struct Terms {
@@ -75,13 +63,10 @@ impl Terms {
     }
 
     /// A long name or value has the same hash as its abbreviation, which is what an abridged span has of it.
-    #[inline]
+    #[inline(always)]
     pub fn hash(self, fact: Fact) -> u64 {
         let one = |kind: u64, text: &[u8]| xxh3_64_with_seed(text, self.seed.wrapping_add(kind));
-        let text =
-            |text, seed| xxh3_64_with_seed(abbreviate(text, KEPT_TEXT_BYTES).as_bytes(), seed);
-        let name = |kind: u64, name| text(name, self.seed.wrapping_add(kind));
-        let two = |kind, a, b| text(b, name(kind, a));
+        let name = |kind: u64, name: &str| hash_text(name.as_bytes(), self.seed.wrapping_add(kind));
         let hash = match fact {
             Fact::Id(id) => return one(0, &id.to_otlp()) >> (64 - ID_BITS),
             Fact::Kind(Kind::Trace) => return 1 << ID_BITS,
@@ -99,8 +84,10 @@ impl Terms {
             Fact::Service(service) => name(3, service),
             Fact::FailingService(service) => name(4, service),
             Fact::Operation(operation) => name(5, operation),
-            Fact::ServiceOperation(service, operation) => two(6, service, operation),
-            Fact::Tag(key, value) => two(7, key, value),
+            Fact::ServiceOperation(service, operation) => {
+                hash_text(operation.as_bytes(), name(6, service))
+            }
+            Fact::Tag(key, value) => return self.of_tag(key.as_bytes(), value.as_bytes()),
             Fact::TagSet(tags) => tags.iter().fold(8, |hash, tag| one(hash, &tag.to_le_bytes())),
             Fact::Duration(service, class) => {
                 let hash = service.map_or_else(|| one(9, &[]), |it| name(10, it));
@@ -110,9 +97,42 @@ impl Terms {
         hash >> (64 - TERM_BITS)
     }
 
+    /// The hash of a [`Fact::Tag`].
+    #[inline(always)]
+    pub fn of_tag(self, key: &[u8], value: &[u8]) -> u64 {
+        hash_text(value, hash_text(key, self.seed.wrapping_add(7))) >> (64 - TERM_BITS)
+    }
+
+    /// The terms of the attributes and the fields of a `span`.
+    pub fn of_tags(self, span: &Span) -> impl Iterator<Item = u64> {
+        span.searched_tags_but_service().map(move |(key, value)| self.hash(Fact::Tag(key, &value)))
+    }
+
+    /// The terms that a `span` has by its service and its name.
+    pub fn of_names(self, span: &Span) -> impl Iterator<Item = u64> + use<> {
+        let (service, operation) = (&*span.service, &*span.operation);
+        let terms = [
+            self.hash(Fact::Service(service)),
+            self.hash(Fact::Tag(SERVICE_KEY, service)),
+            self.hash(Fact::Operation(operation)),
+            self.hash(Fact::ServiceOperation(service, operation)),
+        ];
+        terms.into_iter().chain(span.is_error.then(|| self.hash(Fact::FailingService(service))))
+    }
+
     pub fn hash_of_context(self, fields: &[u8]) -> u128 {
         xxh3_128_with_seed(fields, self.seed)
     }
+}
+
+#[inline(always)]
+fn hash_text(text: &[u8], seed: u64) -> u64 {
+    #[cold]
+    fn of_long(text: &[u8], seed: u64) -> u64 {
+        let text = String::from_utf8_lossy(text);
+        xxh3_64_with_seed(abbreviate(&text, KEPT_TEXT_BYTES).as_bytes(), seed)
+    }
+    if text.len() <= KEPT_TEXT_BYTES { xxh3_64_with_seed(text, seed) } else { of_long(text, seed) }
 }
 
 /// The logarithmic bucket of a duration. There are two buckets per doubling.

@@ -1,11 +1,12 @@
 //! More of a span in protobuf than ingestion decodes, for sampling policies and span metrics.
 
 use super::protobuf::{Fields, Value};
-use super::visitor::Level;
+use super::visitor::{Level, STATUS_CODE_ERROR};
 use super::walk_protobuf::{
     SPAN_ATTRIBUTE, SPAN_END_TIME, SPAN_ID, SPAN_KIND, SPAN_NAME, SPAN_PARENT, SPAN_START_TIME,
-    SPAN_STATUS, SPAN_TRACE_ID, SPAN_TRACE_STATE, STATUS_CODE,
+    SPAN_STATUS, SPAN_TRACE_ID, SPAN_TRACE_STATE, STATUS_CODE, matches,
 };
+use crate::Rules;
 
 const RESOURCE: u32 = 1;
 const RESOURCE_ATTRIBUTE: u32 = 1;
@@ -18,6 +19,7 @@ const STATUS_MESSAGE: u32 = 2;
 #[allow(missing_docs, reason = "the fields are those of OTLP")]
 pub struct SpanFields<'a> {
     pub trace_id: [u8; 16],
+    pub id: &'a [u8],
     pub trace_state: &'a [u8],
     pub parent: &'a [u8],
     pub name: &'a [u8],
@@ -39,7 +41,7 @@ impl<'a> SpanFields<'a> {
         let (mut span, mut fields) = (Self::default(), Fields(bytes));
         // A fast path for fields in the order of their numbers.
         let mut trace_id = fields.bytes_if(SPAN_TRACE_ID).unwrap_or_default();
-        fields.bytes_if(SPAN_ID);
+        span.id = fields.bytes_if(SPAN_ID).unwrap_or_default();
         span.trace_state = fields.bytes_if(SPAN_TRACE_STATE).unwrap_or_default();
         span.parent = fields.bytes_if(SPAN_PARENT).unwrap_or_default();
         span.name = fields.bytes_if(SPAN_NAME).unwrap_or_default();
@@ -53,6 +55,7 @@ impl<'a> SpanFields<'a> {
             match fields.read()? {
                 (SPAN_ATTRIBUTE, Value::Bytes(pair)) => attribute(pair),
                 (SPAN_TRACE_ID, Value::Bytes(id)) => trace_id = id,
+                (SPAN_ID, Value::Bytes(id)) => span.id = id,
                 (SPAN_TRACE_STATE, Value::Bytes(state)) => span.trace_state = state,
                 (SPAN_PARENT, Value::Bytes(id)) => span.parent = id,
                 (SPAN_NAME, Value::Bytes(name)) => span.name = name,
@@ -67,6 +70,26 @@ impl<'a> SpanFields<'a> {
         }
         span.trace_id = trace_id.try_into().ok().filter(|id| *id != [0; 16])?;
         Some(span)
+    }
+
+    /// As [`Self::read`], and also returns whether the span is an error under these `rules`.
+    #[inline(always)]
+    pub fn read_and_test(
+        bytes: &'a [u8],
+        rules: &Rules,
+        mut attribute: impl FnMut(&'a [u8]),
+    ) -> Option<(Self, bool)> {
+        let mut has_match = false;
+        let span = Self::read(
+            bytes,
+            #[inline(always)]
+            |pair| {
+                has_match |= rules.filter().may_be(pair) && matches(pair, rules);
+                attribute(pair);
+            },
+        )?;
+        let has_status = span.status_code == STATUS_CODE_ERROR && Rules::count_status(Some(rules));
+        Some((span, has_match || has_status))
     }
 
     #[inline(always)]

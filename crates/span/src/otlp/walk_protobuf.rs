@@ -176,7 +176,7 @@ fn status_code(status: &[u8], mut code: i32) -> Option<i32> {
 
 /// Whether an attribute makes its span an error. A malformed attribute matches no rule.
 #[inline(never)]
-fn matches(pair: &[u8], rules: &Rules) -> bool {
+pub(super) fn matches(pair: &[u8], rules: &Rules) -> bool {
     key_and_value(pair).is_some_and(|(key, value)| rules.is_error_attribute(key, value))
 }
 

@@ -6,21 +6,19 @@ use std::sync::Arc;
 use etg_core::WindowId;
 use etg_diagnosis::{Class, Group, Provisional, further_failures, profile_of, reason, truncated};
 use etg_span::TraceId;
-use etg_trace::{Span, Trace, listed_name};
+use etg_trace::{Span, Trace};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::common::{Common, Context};
+use super::names::NameTables;
 use super::postings::Postings;
-use crate::index::schema::{CALLS_SLOT_NANOS, NANOS_PER_SECOND, count_keys, signed};
+use crate::index::schema::{NANOS_PER_SECOND, count_keys, signed};
 use crate::index::storage::extent::Extent;
-use crate::index::storage::rows::{
-    Brief, CallCounts, GroupTally, Keeping, Kind, Marks, Names, Pointer, Row,
-};
+use crate::index::storage::rows::{Brief, GroupTally, Keeping, Kind, Marks, Pointer, Row};
 use crate::index::storage::segment::{Head, Tab, Zone};
 use crate::index::storage::table::{Key, TableWriter};
-use crate::index::terms::{Fact, duration_class};
+use crate::index::terms::{Fact, ID_TERM_BITS, TERM_BITS, duration_class};
 
 /// A search for this tag finds the traces that a policy has kept or dropped.
 const POLICY_KEY: &str = "etg.policy";
@@ -64,30 +62,16 @@ pub struct ChunkBuilder<'a> {
     ids: Postings,
     tag_sets: HashMap<u64, Arc<Context>>,
     peers: Vec<(Key, (TraceId, Vec<String>))>,
-    operations: HashMap<Key, Names>,
-    services: HashMap<Key, Names>,
-    calls: HashMap<Key, Names>,
-    calls_by_window: HashMap<Key, CallCounts>,
-    /// About the memory that all but the postings take.
+    names: NameTables,
+    /// About the memory that all but the postings and the names take.
     other_bytes: usize,
 }
 
 impl<'a> ChunkBuilder<'a> {
     pub fn new(common: &'a Common) -> Self {
-        let (chunk, terms, ids, tag_sets, peers, operations, services, calls) = Default::default();
-        Self {
-            common,
-            chunk,
-            terms,
-            ids,
-            tag_sets,
-            peers,
-            operations,
-            services,
-            calls,
-            calls_by_window: HashMap::default(),
-            other_bytes: 0,
-        }
+        let (chunk, terms, ids, tag_sets, peers, other_bytes) = Default::default();
+        let names = NameTables::new(common.terms);
+        Self { common, chunk, terms, ids, tag_sets, peers, names, other_bytes }
     }
 
     pub fn rows(&self) -> u32 {
@@ -99,25 +83,25 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     fn bytes(&self) -> usize {
-        self.terms.bytes() + self.other_bytes + self.chunk.writer.out.len()
+        self.terms.bytes() + self.names.bytes() + self.other_bytes + self.chunk.writer.out.len()
     }
 
+    #[inline(always)]
     fn add_term(&mut self, fact: Fact) {
-        self.terms.add(self.common.terms.hash(fact), self.rows());
+        self.terms.add(&[self.common.terms.hash(fact)]);
     }
 
-    pub fn add_span_terms(&mut self, span: &Span) {
-        Fact::for_each_of(span, |fact| self.add_term(fact));
+    #[inline]
+    pub fn add_terms(&mut self, terms: &[u64]) {
+        self.terms.add(terms);
     }
 
-    pub fn add_hashed_terms(&mut self, terms: impl IntoIterator<Item = u64>) {
-        let row = self.rows();
-        terms.into_iter().for_each(|term| self.terms.add(term, row));
+    pub fn add_terms_of_tags(&mut self, span: &Span) {
+        self.common.terms.of_tags(span).for_each(|term| self.terms.add(&[term]));
     }
 
     pub fn add_context_terms(&mut self, context: &Arc<Context>) {
-        let row = self.rows();
-        context.terms.iter().for_each(|&term| self.terms.add(term, row));
+        self.terms.add(&context.terms);
         if !context.tag_set.is_empty()
             && self.tag_sets.insert(context.terms[0], context.clone()).is_none()
         {
@@ -136,16 +120,18 @@ impl<'a> ChunkBuilder<'a> {
         let (group, subgroup) =
             if is_listed { self.list(trace, &about, failed) } else { (0, None) };
         let About { kind, window, marks, keeping, spans, late_spans, errors, .. } = about;
-        self.ids.add(self.common.terms.hash(Fact::Id(trace.id)), row);
+        self.ids.add(&[self.common.terms.hash(Fact::Id(trace.id))]);
         if kind != Kind::Trace {
-            self.ids.add(self.common.terms.hash(Fact::Kind(kind)), row);
+            self.ids.add(&[self.common.terms.hash(Fact::Kind(kind))]);
         }
         // A snapshot does not say whether its trace was output as a sampled one.
         if kind == Kind::Arriving || kind == Kind::Trace && keeping.supersedes {
-            self.ids.add(self.common.terms.hash(Fact::Superseding), row);
+            self.ids.add(&[self.common.terms.hash(Fact::Superseding)]);
         }
+        self.ids.end_row();
+        self.terms.end_row();
         if !matches!(kind, Kind::Merged(_)) {
-            self.add_names(trace, window);
+            self.names.add_operations(trace, window);
         }
         // A snapshot's calls are counted when its trace is output, or they would count twice.
         if kind == Kind::Trace {
@@ -174,7 +160,7 @@ impl<'a> ChunkBuilder<'a> {
         self.chunk.briefs.push((id, brief));
     }
 
-    /// Counts a `trace` that has `failed` at this time, and adds the terms of it as a whole. Returns its group and its subgroup.
+    /// Counts a `trace` that has `failed` at this time, and adds all its terms but those of tags. Returns its group and its subgroup.
     fn list(&mut self, trace: &Trace, about: &About, failed: i64) -> (i64, Option<i64>) {
         let About { kind, output_millis, ref marks, ref keeping, .. } = *about;
         let times = (failed, output_millis);
@@ -215,6 +201,7 @@ impl<'a> ChunkBuilder<'a> {
         }
         self.add_term(Fact::Duration(None, duration_class(trace.duration_nanos())));
         for span in trace.spans() {
+            self.common.terms.of_names(span).for_each(|term| self.terms.add(&[term]));
             self.add_term(Fact::Duration(Some(&span.service), duration_class(span.duration_nanos)));
         }
         (group, subgroup)
@@ -251,38 +238,9 @@ impl<'a> ChunkBuilder<'a> {
         }
     }
 
-    fn add_names(&mut self, trace: &Trace, window: WindowId) {
-        let bytes = &mut self.other_bytes;
-        for span in trace.spans() {
-            let (service, operation) = (listed_name(&span.service), listed_name(&span.operation));
-            let of_service = self.common.terms.hash(Fact::Service(&service));
-            let key = (of_service, hash(span.kind, hash(&operation, of_service)));
-            self.operations.entry(key).or_insert_with(|| {
-                let entry = self.services.entry((of_service, 0));
-                entry.or_insert_with(|| new_names([&service, ""], window, bytes));
-                new_names([&operation, span.kind], window, bytes)
-            });
-        }
-    }
-
     /// Counts each call of a `trace` that was output in the part of this window and shard so many `times`. With -1 that takes them back.
-    pub fn add_calls(&mut self, trace: &Trace, (window, shard): (WindowId, u32), times: i64) {
-        let slot = (signed(trace.start_nanos()) / CALLS_SLOT_NANOS) as u64;
-        for place in trace.call_order() {
-            let Some(parent) = place.parent else { continue };
-            let [caller, callee] =
-                [parent, place.span].map(|it| listed_name(&trace.spans()[it].service));
-            let key = (slot, hash(&caller, self.common.terms.hash(Fact::Service(&callee))));
-            let new = || new_names([&caller, &callee], window, &mut self.other_bytes);
-            let names = self.calls.entry(key).or_insert_with(new);
-            (names.calls, names.last_window) = (names.calls + times, names.last_window.max(window));
-            *self
-                .calls_by_window
-                .entry((window.0, shard.into()))
-                .or_default()
-                .entry(key)
-                .or_default() += times;
-        }
+    pub fn add_calls(&mut self, trace: &Trace, part: (WindowId, u32), times: i64) {
+        self.names.add_calls(trace, part, times);
     }
 
     /// Takes the rows so far.
@@ -310,8 +268,8 @@ impl<'a> ChunkBuilder<'a> {
     fn write_tables(&mut self, chunk: &mut Chunk) -> io::Result<()> {
         let Chunk { writer, head: Head { tables, .. }, briefs, groups } = chunk;
         tables[Tab::Rows as usize] = writer.end_table()?;
-        tables[Tab::Terms as usize] = self.terms.write(writer)?;
-        tables[Tab::Ids as usize] = self.ids.write(writer)?;
+        tables[Tab::Terms as usize] = self.terms.write(TERM_BITS, writer)?;
+        tables[Tab::Ids as usize] = self.ids.write(ID_TERM_BITS, writer)?;
         let sets = std::mem::take(&mut self.tag_sets);
         let tags =
             sets.iter().flat_map(|(&set, it)| it.tag_set.iter().map(move |&tag| ((tag, set), ())));
@@ -334,11 +292,7 @@ impl<'a> ChunkBuilder<'a> {
         tables[Tab::Counts as usize] = writer.table_of(counts)?;
         tables[Tab::Groups as usize] =
             writer.table_of(groups.iter().map(|(&id, it)| ((id as u64, 0), it)))?;
-        tables[Tab::Services as usize] = writer.table_of(self.services.drain())?;
-        tables[Tab::Operations as usize] = writer.table_of(self.operations.drain())?;
-        tables[Tab::Calls as usize] = writer.table_of(self.calls.drain())?;
-        tables[Tab::CallsByWindow as usize] = writer.table_of(self.calls_by_window.drain())?;
-        Ok(())
+        self.names.write(writer, tables)
     }
 }
 
@@ -349,16 +303,6 @@ fn group_of(trace: &Trace, keeping: &Keeping) -> Group {
         None => Group::of(trace),
     };
     group.in_tenant(&keeping.tenant)
-}
-
-fn hash(text: &str, seed: u64) -> u64 {
-    xxh3_64_with_seed(text.as_bytes(), seed)
-}
-
-/// An entry without calls, whose memory is added to `bytes`.
-fn new_names([first, second]: [&str; 2], last_window: WindowId, bytes: &mut usize) -> Names {
-    *bytes += ENTRY_BYTES + first.len() + second.len();
-    Names { names: (first.into(), second.into()), calls: 0, last_window }
 }
 
 /// The median of the last few `times`, since a single trace may have a wrong clock.

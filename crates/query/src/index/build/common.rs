@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, Mutex};
 
-use etg_diagnosis::{Group, GroupLimit, is_about_errors};
+use etg_diagnosis::{Group, GroupLimit, is_about_errors, may_be_about_errors};
 use etg_otlp::{BinaryText, KEPT_TEXT_BYTES, abbreviate, weighted_bytes};
 use etg_span::Format;
 use etg_span::otlp::{Level, write_item};
-use etg_trace::{Decoder, Tag, Value};
+use etg_trace::{Decoder, PlainResource, SERVICE_KEY, Tag, Value};
 use foldhash::HashMap;
 
 use crate::index::allowance::Size;
@@ -20,7 +20,10 @@ use crate::index::turn::Turn;
 const REPEATED_TAGS_MAX: usize = 256;
 /// Each error span gets a copy of so many of its context's tags about errors.
 const ERROR_TAGS_MAX: usize = 32;
+/// A page makes its own copy of a context of up to this size. Otherwise all threads would change one count of references.
 const COPIED_BYTES_MAX: usize = 4 << 10;
+/// What an attribute weighs at least: see [`weighted_bytes`].
+const ATTRIBUTE_WEIGHT: usize = 36;
 
 /// What the index needs of a resource or a scope. Nothing that is done for each span goes through all its attributes.
 #[derive(Clone, Default)]
@@ -57,39 +60,6 @@ impl Context {
 /// A context's level, and the hash of its fields.
 type ContextKey = (u8, u128);
 
-/// One thread's copies of the small contexts that it has met. Without them, threads spend a tenth of their time on the lock
-/// of the common cache, and on counts of references that they all change.
-#[derive(Default)]
-pub struct OwnContexts {
-    copies: HashMap<ContextKey, Arc<Context>>,
-    bytes: usize,
-}
-
-impl OwnContexts {
-    /// The context that has these `fields`.
-    pub fn get(
-        &mut self,
-        common: &Common,
-        decoder: &Decoder,
-        level: Level,
-        fields: &[u8],
-    ) -> Arc<Context> {
-        let key = (level as u8, common.terms.hash_of_context(fields));
-        if let Some(copy) = self.copies.get(&key) {
-            return copy.clone();
-        }
-        let context = common.context(key, decoder, level, fields);
-        if context.bytes() > COPIED_BYTES_MAX {
-            return context;
-        }
-        if self.bytes > common.limits.cache_bytes / 2 / common.limits.threads {
-            *self = Self::default();
-        }
-        self.bytes += context.bytes();
-        self.copies.entry(key).or_insert(Arc::new(Context::clone(&context))).clone()
-    }
-}
-
 pub struct Common {
     pub format: Format,
     pub terms: Terms,
@@ -112,18 +82,46 @@ impl Common {
     /// Hold this while something of this `weight` is decoded. Only one thread at a time gets it for a large one.
     pub fn turn_for(&self, weight: usize) -> Option<Turn<'_>> {
         static LARGE_TURN: Mutex<()> = Mutex::new(());
-        let is_large = weight > self.limits.trace_bytes / 2 / self.limits.threads;
-        is_large.then(|| Turn::take(&LARGE_TURN))
+        self.is_large(weight).then(|| Turn::take(&LARGE_TURN))
+    }
+
+    pub fn is_large(&self, weight: usize) -> bool {
+        weight > self.limits.trace_bytes / 2 / self.limits.threads
+    }
+
+    /// The context that has these `fields`, for the spans of one page.
+    pub fn context_for_page(&self, decoder: &Decoder, level: Level, fields: &[u8]) -> Arc<Context> {
+        let is_small_resource = level == Level::Resource && fields.len() <= COPIED_BYTES_MAX;
+        let plain = (self.format == Format::OtlpProto && is_small_resource)
+            .then(|| self.plain_resource(fields));
+        plain.flatten().map(Arc::new).unwrap_or_else(|| {
+            let shared = self.context(decoder, level, fields);
+            if shared.bytes() > COPIED_BYTES_MAX { shared } else { Context::clone(&shared).into() }
+        })
+    }
+
+    /// A usual resource is read anew for each page. That is as quick as to hash it and find it in a cache, and a cache
+    /// would have to hold those of all pods.
+    fn plain_resource(&self, fields: &[u8]) -> Option<Context> {
+        let mut terms = Vec::with_capacity(fields.len() / 24);
+        let resource =
+            PlainResource::read(fields, |key, value| terms.push(self.terms.of_tag(key, value)))?;
+        if terms.len() > REPEATED_TAGS_MAX || may_be_about_errors(fields) {
+            return None;
+        }
+        let bytes = fields.len();
+        Some(Context {
+            size: Size { bytes, weighted_bytes: bytes.max(ATTRIBUTE_WEIGHT * (terms.len() + 1)) },
+            service: resource.service.into(),
+            abridged: resource.with_only_service(),
+            terms,
+            ..Context::default()
+        })
     }
 
     /// The context that has these `fields`, which is decoded only if it is new.
-    fn context(
-        &self,
-        key: ContextKey,
-        decoder: &Decoder,
-        level: Level,
-        fields: &[u8],
-    ) -> Arc<Context> {
+    pub fn context(&self, decoder: &Decoder, level: Level, fields: &[u8]) -> Arc<Context> {
+        let key = (level as u8, self.terms.hash_of_context(fields));
         self.contexts.get(&key).unwrap_or_else(|| {
             let context = Arc::new(self.decode(decoder, level, fields));
             self.contexts.put(key, context.clone(), context.bytes());
@@ -152,7 +150,7 @@ impl Common {
         let error_tags =
             span.context.iter().filter(|it| is_about_errors(&it.key)).take(ERROR_TAGS_MAX);
         let error_tags = error_tags.map(|it| (short(&it.key), short(&it.value.text()))).collect();
-        let abridged = etg_otlp::abridge(self.format, level, fields, &["service.name"]);
+        let abridged = etg_otlp::abridge(self.format, level, fields, &[SERVICE_KEY]);
         Context { size, abridged, service: short(&span.service), error_tags, terms, tag_set }
     }
 

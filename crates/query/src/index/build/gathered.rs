@@ -10,10 +10,9 @@ use foldhash::HashSet;
 
 use super::common::{Common, Context};
 use crate::index::allowance::{Allowance, Size, weight};
-use crate::index::terms::Fact;
 
 /// No span weighs more than so many times its length.
-const DENSITY_MAX: usize = 24;
+pub const DENSITY_MAX: usize = 24;
 /// A context is listed again unless it is among so many of the last.
 const RECENT_CONTEXTS: usize = 32;
 /// About the memory that a term of a span which was left out takes, here and then in the chunk.
@@ -27,8 +26,8 @@ pub struct Gathered {
     pub contexts: Vec<Arc<Context>>,
     allowance: Allowance,
     binary_text: BinaryText,
-    /// Weighing a span costs as much as decoding it. So lengths stand in for weights, while the trace is so short that
-    /// it cannot be heavy.
+    /// Weighing a span costs more than indexing it. So lengths stand in for weights, while the trace is so short that
+    /// it cannot reach its allowance.
     is_weighed: bool,
     /// The spans that were left out, and the errors among those.
     pub left_out: (u64, u64),
@@ -75,10 +74,9 @@ impl Gathered {
         self.allowance.weight
     }
 
-    /// The weight without the resources and scopes, which are not decoded for each span.
-    pub fn own_weight(&self) -> usize {
-        self.weight()
-            - self.spans().flat_map(|it| it.1).map(|it| it.size.weighted_bytes).sum::<usize>()
+    /// The length of the spans, without their resources and scopes.
+    pub fn span_bytes(&self) -> usize {
+        self.bytes.len()
     }
 
     /// Each span, with its resource and its scope.
@@ -96,7 +94,7 @@ impl Gathered {
         span: &[u8],
         contexts: [&Arc<Context>; 2],
     ) {
-        let light_bytes = common.limits.trace_bytes / common.limits.threads / DENSITY_MAX;
+        let light_bytes = common.limits.trace_bytes / DENSITY_MAX;
         let is_near_limit = self.weight() + weight(span.len(), 1) > self.allowance.weight_max / 2;
         if !self.is_weighed && (self.bytes.len() + span.len() > light_bytes / 2 || is_near_limit) {
             let more =
@@ -140,7 +138,7 @@ impl Gathered {
         let bytes = self.binary_text.span(common.format, bytes);
         let (mut span, mut terms) = (Span::default(), Vec::new());
         if decoder.read_bare(&bytes, &resource.service, std::iter::empty(), &mut span).is_some() {
-            Fact::for_each_of(&span, |fact| terms.push(common.terms.hash(fact)));
+            terms.extend(common.terms.of_names(&span).chain(common.terms.of_tags(&span)));
         }
         let of_contexts = [resource, scope].into_iter().flat_map(|it| &it.terms).copied();
         let room = self.room_for_terms(common);

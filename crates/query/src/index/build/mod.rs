@@ -4,5 +4,7 @@ pub mod chunk;
 pub mod common;
 pub mod gathered;
 mod keeping;
+mod names;
 pub mod page;
 mod postings;
+mod workload;

@@ -15,9 +15,10 @@ use etg_trace::{Completeness, Decoder, Span, Trace};
 use serde::{Deserialize, Serialize};
 
 use super::chunk::{About, Chunk, ChunkBuilder};
-use super::common::{Common, Context, OwnContexts};
+use super::common::{Common, Context};
 use super::gathered::Gathered;
 use super::keeping::Classifier;
+use super::workload::Workload;
 use crate::index::schema::signed;
 use crate::index::storage::rows::{Kind, Marks, Pointer};
 
@@ -84,8 +85,9 @@ pub struct Indexer<'a> {
     spans: u64,
     /// The resources and the scopes of the current page, by their numbers.
     numbered: [Vec<Option<Arc<Context>>>; 2],
-    own: OwnContexts,
     no_context: Arc<Context>,
+    /// The terms of the tags of the span that is being read.
+    span_terms: Vec<u64>,
     /// For [`Self::stretch_of`]: the trace that goes on in the next page.
     unfinished: Option<Fragment>,
 }
@@ -94,8 +96,18 @@ impl<'a> Indexer<'a> {
     pub fn new(common: &'a Common) -> Self {
         let (decoder, builder) =
             (Decoder::new(common.format, Rules::new(&[])), ChunkBuilder::new(common));
-        let (classifier, spans, numbered, own, no_context, unfinished) = Default::default();
-        Self { common, decoder, classifier, builder, spans, numbered, own, no_context, unfinished }
+        let (classifier, spans, numbered, no_context, span_terms, unfinished) = Default::default();
+        Self {
+            common,
+            decoder,
+            classifier,
+            builder,
+            spans,
+            numbered,
+            no_context,
+            span_terms,
+            unfinished,
+        }
     }
 
     fn follow(&mut self, plan: &Plan) {
@@ -202,7 +214,7 @@ impl<'a> Indexer<'a> {
         contexts: &PageContexts,
     ) -> Result<()> {
         const LEVELS: [Level; 2] = [Level::Resource, Level::Scope];
-        let Self { common, decoder, own, .. } = self;
+        let Self { common, decoder, .. } = self;
         let of_item;
         let (span, contexts) = match element {
             Element::Span([_, numbers @ ..], span) => {
@@ -210,7 +222,8 @@ impl<'a> Indexer<'a> {
                     LEVELS.into_iter().zip(numbers).zip(&mut self.numbered)
                 {
                     if known.get(number as usize).is_none_or(Option::is_none) {
-                        let context = own.get(common, decoder, level, &contexts.fields(number)?);
+                        let context =
+                            common.context_for_page(decoder, level, &contexts.fields(number)?);
                         known.resize(known.len().max(number as usize + 1), None);
                         known[number as usize] = Some(context);
                     }
@@ -222,7 +235,7 @@ impl<'a> Indexer<'a> {
             Element::Item(item) => {
                 let item = Item::parse(common.format, item, None).ok_or_else(|| page.damaged())?;
                 of_item = LEVELS
-                    .map(|level| own.get(common, decoder, level, item.context[level as usize]));
+                    .map(|level| common.context(decoder, level, item.context[level as usize]));
                 (item.span, of_item.each_ref())
             }
             Element::End => unreachable!("it is no span"),
@@ -247,37 +260,20 @@ impl<'a> Indexer<'a> {
         ranges: Vec<Range<u64>>,
     ) {
         let Some(id) = gathered.id else { return };
-        let _turn = self.common.turn_for(gathered.own_weight());
         let kind = match section {
             Section::Late | Section::SampledLate => Kind::Late,
             Section::Arriving => Kind::Arriving,
             Section::Traces | Section::Sampled => Kind::Trace,
         };
-        let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks);
-        let (mut span, mut outlines) =
-            (Span::default(), Vec::with_capacity(gathered.spans().len()));
-        for (bytes, [resource, scope]) in gathered.spans() {
-            let context = resource.error_tags().chain(scope.error_tags());
-            if self.decoder.read_bare(bytes, &resource.service, context, &mut span).is_some() {
-                // A late record is found through its trace, once it is merged.
-                if kind != Kind::Late {
-                    self.builder.add_span_terms(&span);
-                }
-                // The profile of a slow trace names the peers of its calls.
-                let is_kept_whole = section == Section::Sampled && span.role() == "client";
-                outlines.push(if is_kept_whole {
-                    std::mem::take(&mut span)
-                } else {
-                    span.take_outline()
-                });
-            }
-        }
+        let mut workload = Workload::new(self.common, gathered);
+        let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks, &mut workload);
+        let outlines = self.outlines(section, gathered, &mut workload);
         let spans_before = self.spans;
         self.spans += gathered.span_count();
         let Some(trace) = Trace::new(id, outlines) else { return };
         if kind != Kind::Late {
             gathered.contexts.iter().for_each(|it| self.builder.add_context_terms(it));
-            self.builder.add_hashed_terms(gathered.further_terms.iter().copied());
+            gathered.further_terms.iter().for_each(|&it| self.builder.add_terms(&[it]));
         }
         let ranges = if gathered.left_out.0 == 0 { ranges } else { Vec::new() };
         let about = About {
@@ -302,6 +298,53 @@ impl<'a> Indexer<'a> {
         self.builder.add_row(&trace, about);
     }
 
+    /// Decodes as much of each span as its trace's row needs, and gives the terms of their tags to the builder.
+    fn outlines<'b>(
+        &mut self,
+        section: Section,
+        gathered: &'b Gathered,
+        workload: &mut Workload,
+    ) -> Vec<Span<'b>> {
+        let (terms, Self { decoder, builder, span_terms, .. }) = (self.common.terms, self);
+        // The profile of a slow trace names the peers of its calls.
+        let is_kept_whole =
+            |it: &Span| it.is_error || section == Section::Sampled && it.role() == "client";
+        let (mut span, mut outlines) =
+            (Span::default(), Vec::with_capacity(gathered.spans().len()));
+        for (bytes, [resource, scope]) in gathered.spans() {
+            span_terms.clear();
+            let skimmed =
+                decoder.skim(bytes, |key, value| span_terms.push(terms.of_tag(key, value)));
+            match skimmed {
+                Some(outline) if !is_kept_whole(&outline) => {
+                    outlines.push(Span { service: resource.service.as_str().into(), ..outline })
+                }
+                _ => {
+                    workload.add_span(bytes);
+                    let context = resource.error_tags().chain(scope.error_tags());
+                    if decoder.read_bare(bytes, &resource.service, context, &mut span).is_none() {
+                        continue;
+                    } else if skimmed.is_none() {
+                        span_terms.clear();
+                        span_terms.extend(terms.of_tags(&span));
+                    }
+                    outlines.push(match is_kept_whole(&span) {
+                        true => std::mem::take(&mut span),
+                        false => span.take_outline(),
+                    });
+                }
+            }
+            // A late record is found through its trace, once it is merged.
+            if !section.is_late() {
+                builder.add_terms(span_terms);
+            }
+        }
+        if !workload.is_light() {
+            *span_terms = Vec::new();
+        }
+        outlines
+    }
+
     /// Completes the `marks`, and finds the peers for which a trace has waited in vain. The words for an open end are
     /// found when the trace is asked for. Here its spans are read only if the store cannot tell, which is rare.
     fn examine(
@@ -310,6 +353,7 @@ impl<'a> Indexer<'a> {
         kind: Kind,
         gathered: &Gathered,
         marks: Marks,
+        workload: &mut Workload,
     ) -> (Marks, Vec<String>) {
         let (Marks { doubts, is_open_ended, .. }, format) = (marks.clone(), self.common.format);
         let Some((_, hold)) = plan.settings.reach_and_hold().filter(|_| kind != Kind::Arriving)
@@ -322,6 +366,7 @@ impl<'a> Indexer<'a> {
             known.missing.clone_from(&marks.missing);
         }
         let item = |(span, [resource, scope]): (_, [&Arc<Context>; 2])| {
+            workload.add_span(span);
             let mut item = Vec::new();
             write_item(format, [&[], &resource.abridged, &scope.abridged], span, |it| {
                 item.extend_from_slice(it)

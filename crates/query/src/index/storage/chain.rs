@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::family::Family;
 
 /// Increment this on any change to the format, the search terms or the grouping. Segments of another version are passed over.
-pub const VERSION: u64 = 21;
+pub const VERSION: u64 = 22;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Boundary {

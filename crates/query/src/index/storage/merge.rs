@@ -1,8 +1,5 @@
 //! Merges consecutive segments into one, a block of each at a time.
 
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
 use std::io::Write;
 use std::sync::Arc;
 
@@ -14,9 +11,11 @@ use strum::VariantArray;
 
 use super::chain::Link;
 use super::extent::Extent;
-use super::rows::{CallCounts, GroupTally, Names, Removal};
-use super::segment::{Head, Segment, Tab, Zone, postings};
-use super::table::{Key, TableWriter, put_varint, take_varint};
+use super::posting_list::ListWriter;
+use super::rows::{CallCounts, GroupTally, Removal, Usage};
+use super::segment::{Head, Segment, Tab, Zone};
+use super::table::{Key, TableWriter, encode};
+use super::tournament::{OfAnyKey, OfTerm, Rank, Tournament};
 use crate::index::schema::count_keys;
 
 const ZONE_ROWS_MAX: u64 = 4_096;
@@ -26,8 +25,12 @@ pub fn link_of(inputs: &[Arc<Segment>], is_finished: bool) -> Link {
     Link { to: inputs[inputs.len() - 1].head.link.to, is_finished, ..inputs[0].head.link }
 }
 
-/// Writes the merged segment to `out`. A removal is carried out if its row is among the inputs, and else passed on.
-pub fn merge(inputs: &[Arc<Segment>], link: Link, out: &mut dyn Write) -> Result<Head> {
+/// Writes the merged segment. A removal is carried out if its row is among the inputs, and else passed on.
+pub fn merge(
+    inputs: &[Arc<Segment>],
+    link: Link,
+    writer: TableWriter<&mut dyn Write>,
+) -> Result<Head> {
     let heads = || inputs.iter().map(|it| &it.head);
     let Head { first_row, first_window, .. } = inputs[0].head;
     let mut removals = Vec::from_iter(heads().flat_map(|it| &it.removals).copied());
@@ -46,7 +49,7 @@ pub fn merge(inputs: &[Arc<Segment>], link: Link, out: &mut dyn Write) -> Result
         last_failed: heads().rev().find_map(|it| it.last_failed),
         sampled_windows: Extent::of_all(heads().map(|it| &it.sampled_windows)),
     };
-    let mut merger = Merger { inputs, removals: &within, writer: TableWriter::new(out) };
+    let mut merger = Merger { inputs, removals: &within, writer };
     for &tab in Tab::VARIANTS {
         merger.merge_table(tab)?;
         head.tables[tab as usize] = merger.writer.end_table()?;
@@ -76,39 +79,32 @@ fn zones(inputs: &[Arc<Segment>]) -> Vec<Zone> {
 }
 
 /// Visits the entries of all `inputs` by key, and then by input. Each comes with the rows of the inputs before its own.
-fn for_each_entry(
+#[inline(always)]
+fn for_each_entry<R: Rank>(
     inputs: &[Arc<Segment>],
     tab: Tab,
     mut visit: impl FnMut(Key, &[u8], u64) -> Result<()>,
 ) -> Result<()> {
     let mut cursors = Vec::from_iter(inputs.iter().map(|it| it.stream(tab)));
-    let mut heap = BinaryHeap::new();
-    for (input, cursor) in cursors.iter_mut().enumerate() {
-        heap.extend(cursor.advance()?.map(|key| Reverse((key, input))));
-    }
-    while let Some(mut least) = heap.peek_mut() {
-        let Reverse((key, input)) = *least;
-        visit(
-            key,
-            cursors[input].value(),
-            inputs[input].head.first_row - inputs[0].head.first_row,
-        )?;
-        match cursors[input].advance()? {
-            Some(next) => least.0.0 = next,
-            None => _ = PeekMut::pop(least),
-        }
+    let shifts =
+        Vec::from_iter(inputs.iter().map(|it| it.head.first_row - inputs[0].head.first_row));
+    let keys = cursors.iter_mut().map(|it| it.advance()).collect::<Result<Vec<_>>>()?;
+    let mut tournament = Tournament::<R>::new(&keys);
+    while let Some((key, input)) = tournament.winner() {
+        visit(key, cursors[input].value(), shifts[input])?;
+        tournament.replace(input, cursors[input].advance()?);
     }
     Ok(())
 }
 
-struct Merger<'a> {
+struct Merger<'a, 'b> {
     inputs: &'a [Arc<Segment>],
     /// Those that are carried out.
     removals: &'a [Removal],
-    writer: TableWriter<&'a mut dyn Write>,
+    writer: TableWriter<&'b mut dyn Write>,
 }
 
-impl Merger<'_> {
+impl Merger<'_, '_> {
     fn merge_table(&mut self, tab: Tab) -> Result<()> {
         let mut removed = HashMap::<Key, i64>::default();
         let mut count = |key| *removed.entry(key).or_default() += 1;
@@ -137,31 +133,43 @@ impl Merger<'_> {
                 };
                 self.add_up(tab, add, |_, _| true)
             }
-            Tab::Services | Tab::Operations | Tab::Calls => {
-                self.add_up(tab, Names::add, |_, _| true)
-            }
+            Tab::Services | Tab::Operations | Tab::Calls => self.merge_names(tab),
         }
     }
 
     fn merge_postings(&mut self, tab: Tab) -> Result<()> {
-        // Only the first increase of each list changes. The rest of the latest starts at `rest_start`, after `first_row`.
-        let (mut term, mut rows, mut first_row, mut rest_start) = (None, Vec::new(), 0, 0);
-        for_each_entry(self.inputs, tab, |key, mut value, shift| {
-            let mut last_row = 0;
-            match term.replace(key) {
-                Some(same) if same == key => {
-                    last_row = first_row + postings(&rows[rest_start..]).last().unwrap_or(0)
-                }
-                Some(other) => self.writer.add(other, rows.drain(..).as_slice())?,
-                None => {}
+        let (mut term, mut list) = (None, ListWriter::default());
+        for_each_entry::<OfTerm>(self.inputs, tab, |(next, _), rows, shift| {
+            if let Some(done) = term.replace(next).filter(|&it| it != next) {
+                list.finish(done, &mut self.writer)?;
             }
-            first_row = shift + take_varint(&mut value).expect("a term has a row");
-            put_varint(first_row - last_row, &mut rows);
-            rest_start = rows.len();
-            rows.extend_from_slice(value);
+            list.add_list(rows, shift);
             Ok(())
         })?;
-        Ok(term.map_or(Ok(()), |term| self.writer.add(term, &rows))?)
+        Ok(term.map_or(Ok(()), |term| list.finish(term, &mut self.writer))?)
+    }
+
+    fn merge_names(&mut self, tab: Tab) -> Result<()> {
+        let (mut current, mut names, mut value) = (None::<(Key, Usage)>, Vec::new(), Vec::new());
+        let mut write = |entry: Option<(Key, Usage)>, names: &[u8]| {
+            let Some((key, usage)) = entry else { return Ok(()) };
+            value.clear();
+            encode(&usage, &mut value);
+            value.extend_from_slice(names);
+            self.writer.add(key, &value)
+        };
+        for_each_entry::<OfAnyKey>(self.inputs, tab, |key, value, _| {
+            let (usage, its_names) = postcard::take_from_bytes(value)?;
+            match &mut current {
+                Some((same, sum)) if *same == key => sum.add(usage),
+                other => {
+                    write(other.replace((key, usage)), &names)?;
+                    its_names.clone_into(&mut names);
+                }
+            }
+            Ok(())
+        })?;
+        Ok(write(current, &names)?)
     }
 
     fn append_rows(&mut self, tab: Tab, left_out: &[Removal]) -> Result<()> {
@@ -189,7 +197,7 @@ impl Merger<'_> {
             let kept = entry.and_then(|(key, mut sum)| settle(key, &mut sum).then_some((key, sum)));
             anyhow::Ok(kept.map_or(Ok(()), |(key, sum)| self.writer.add_encoded(key, &sum))?)
         };
-        for_each_entry(self.inputs, tab, |key, value, _| {
+        for_each_entry::<OfAnyKey>(self.inputs, tab, |key, value, _| {
             let value = postcard::from_bytes(value)?;
             match &mut current {
                 Some((same, sum)) if *same == key => add(sum, &value),

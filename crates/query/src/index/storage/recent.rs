@@ -14,7 +14,7 @@ use etg_store::Disk;
 use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::table::decompress;
+use super::table::content_of;
 
 const FILES: u64 = 8;
 /// A frame counts as at least this large, which bounds the memory of the tables.
@@ -89,7 +89,7 @@ impl RecentFrames {
         let mut bytes = vec![0; length];
         file.read_exact_at(&mut bytes, offset).ok()?;
         drop(files);
-        decompress(&bytes).filter(|_| xxh3_64(&bytes) == checksum)
+        content_of(&bytes).filter(|_| xxh3_64(&bytes) == checksum)
     }
 }
 

@@ -194,15 +194,21 @@ impl GroupTally {
 
 /// A service, an operation with its span kind, or a caller with its callee.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Names {
-    pub names: (String, String),
+pub struct Names<T = String> {
+    /// It comes first, so that a merge need not decode the names.
+    pub usage: Usage,
+    pub names: (T, T),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Usage {
     /// How many calls there were between the two services. It is negative if a segment takes back calls of an earlier one.
     pub calls: i64,
     pub last_window: WindowId,
 }
 
-impl Names {
-    pub fn add(&mut self, later: &Self) {
+impl Usage {
+    pub fn add(&mut self, later: Self) {
         (self.calls, self.last_window) =
             (self.calls + later.calls, self.last_window.max(later.last_window));
     }

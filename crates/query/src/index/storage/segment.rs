@@ -25,10 +25,11 @@ use super::cache::Cache;
 use super::chain::Link;
 use super::extent::Extent;
 use super::family::Family;
+use super::posting_list;
 use super::recent::RecentFrames;
 use super::rows::{Progress, Removal};
 use super::table::{
-    ALL_KEYS, Block, Blocks, Cursor, Key, Table, TableWriter, decompress, encode, keys, take_varint,
+    ALL_KEYS, Block, Blocks, Cursor, Key, Table, TableWriter, content_of, encode, keys,
 };
 
 /// One request to the store fetches up to so many blocks.
@@ -43,7 +44,7 @@ pub const STORE_IS_DOWN: &str =
 /// The tables of a segment, each with its key and its value. A half of a key that is not named is 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::VariantArray)]
 pub enum Tab {
-    /// The hash of a search term: its rows, each as the increase from the one before.
+    /// The hash of a search term: [its rows](posting_list).
     Terms,
     /// As [`Self::Terms`], for trace IDs and kinds of rows. They are apart, so that they stay in the cache.
     Ids,
@@ -213,7 +214,7 @@ impl Segment {
         let end = bytes.checked_sub(8).context(Damaged(link))?;
         let length = blank.read_bytes(end..bytes)?.try_into().ok().map(u64::from_le_bytes);
         let start = length.and_then(|it| end.checked_sub(it)).context(Damaged(link))?;
-        let content = decompress(&blank.read_bytes(start..end)?);
+        let content = content_of(&blank.read_bytes(start..end)?);
         let head = content.and_then(|it| postcard::from_bytes::<Head>(&it).ok());
         Ok(Self::new(
             backend,
@@ -286,7 +287,7 @@ impl Segment {
     ) -> Result<()> {
         let mut cursor = self.scan(tab, keys(terms));
         while cursor.advance()?.is_some() {
-            postings(cursor.value()).for_each(&mut visit);
+            posting_list::rows_in(cursor.value()).for_each(&mut visit);
         }
         Ok(())
     }
@@ -335,7 +336,7 @@ impl Segment {
         let content = |block: &Block| {
             let bytes =
                 bytes.get((block.offset - start) as usize..)?.get(..block.bytes as usize)?;
-            decompress(bytes).map(Arc::new)
+            content_of(bytes).map(Arc::new)
         };
         blocks.iter().map(content).collect::<Option<_>>().context(Damaged(self.head.link))
     }
@@ -344,15 +345,6 @@ impl Segment {
 /// The room that they take on a disk. That in a store on the same file system counts too.
 pub fn own_bytes(segments: &[Arc<Segment>]) -> u64 {
     segments.iter().filter(|it| !it.is_remote()).map(|it| it.bytes).sum()
-}
-
-/// The rows in a value of [`Tab::Terms`].
-pub fn postings(mut value: &[u8]) -> impl Iterator<Item = u64> {
-    let mut row = 0;
-    std::iter::from_fn(move || {
-        row += take_varint(&mut value)?;
-        Some(row)
-    })
 }
 
 impl Blocks for &Segment {

@@ -1,4 +1,4 @@
-//! A sorted table of keys and values, in compressed blocks.
+//! A sorted table of keys and values, in blocks. Those of a file are compressed. Those in memory are not, as they are soon merged.
 //!
 //! A *directory* is a block that lists up to 256 blocks of entries, and a [`Table`] lists its directories. So a table of
 //! any size takes next to no memory, and a key is found with two reads, which may be requests to a bucket.
@@ -15,12 +15,16 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 use zstd::bulk::{Compressor, Decompressor};
 
 const BLOCK_BYTES: usize = 16 << 10;
 const DIRECTORY_BLOCKS: usize = 256;
 /// Bounds what a damaged block can make a reader allocate.
 const BLOCK_BYTES_MAX: u64 = 256 << 20;
+
+/// The first byte of a block that is not compressed. Its content and a checksum follow. No zstd frame begins so.
+const PLAIN: u8 = 0;
 
 pub type Key = (u64, u64);
 pub const ALL_KEYS: RangeInclusive<Key> = (0, 0)..=(u64::MAX, u64::MAX);
@@ -52,23 +56,57 @@ thread_local! {
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
 }
 
-/// The content of a block, unless its checksum is wrong.
-pub fn decompress(block: &[u8]) -> Option<Vec<u8>> {
+/// The content of a block or of a zstd frame, unless its checksum is wrong.
+pub fn content_of(block: &[u8]) -> Option<Vec<u8>> {
+    if let [PLAIN, rest @ ..] = block {
+        let (content, &checksum) = rest.split_last_chunk()?;
+        return (xxh3_64(content) == u64::from_le_bytes(checksum)).then(|| content.into());
+    }
     let bytes = zstd::zstd_safe::get_frame_content_size(block).ok()??.min(BLOCK_BYTES_MAX);
     DECOMPRESSOR.with_borrow_mut(|it| it.decompress(block, bytes as usize)).ok()
 }
 
-#[inline]
-pub fn put_varint(mut number: u64, out: &mut Vec<u8>) {
-    while number >= 0x80 {
-        out.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    out.push(number as u8);
+/// The bit of each byte of a varint that says whether another follows.
+const MORE_BITS: u64 = 0x8080_8080_8080_8080;
+
+fn varint_bytes(number: u64) -> usize {
+    (number | 1).ilog2() as usize / 7 + 1
 }
 
-#[inline]
+/// Half of all varints are the increases of hashes. So one of up to eight bytes is handled as a word, without a branch on its length.
+#[inline(always)]
+pub fn put_varint(number: u64, out: &mut Vec<u8>) {
+    if number < 0x80 {
+        return out.push(number as u8);
+    }
+    let mut word = number & 0xfff_ffff | (number >> 28 & 0xfff_ffff) << 32;
+    word = word & 0x0000_3fff_0000_3fff | (word & 0x0fff_c000_0fff_c000) << 2;
+    word = word & 0x007f_007f_007f_007f | (word & 0x3f80_3f80_3f80_3f80) << 1;
+    let (start, bytes) = (out.len(), varint_bytes(number));
+    if bytes <= 8 {
+        out.extend_from_slice(&(word | MORE_BITS >> (72 - 8 * bytes)).to_le_bytes());
+        out.truncate(start + bytes);
+    } else {
+        out.extend_from_slice(&(word | MORE_BITS).to_le_bytes());
+        out.extend([(number >> 56) as u8, 1].iter().take(bytes - 8));
+    }
+}
+
+#[inline(always)]
 pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+    let first = *bytes.first()?;
+    if first < 0x80 {
+        *bytes = &bytes[1..];
+        return Some(first.into());
+    } else if let Some(word) = bytes.first_chunk().map(|&it| u64::from_le_bytes(it))
+        && let ends @ 1.. = !word & MORE_BITS
+    {
+        *bytes = &bytes[ends.trailing_zeros() as usize / 8 + 1..];
+        let mut word = word & (ends ^ (ends - 1));
+        word = word & 0x007f_007f_007f_007f | word >> 1 & 0x3f80_3f80_3f80_3f80;
+        word = word & 0x0000_3fff_0000_3fff | word >> 2 & 0x0fff_c000_0fff_c000;
+        return Some(word & 0xfff_ffff | word >> 32 << 28);
+    }
     let mut number = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let byte = *bytes.split_off_first()?;
@@ -82,7 +120,7 @@ pub fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
 
 /// Appends `value` in the encoding that [`Cursor::decoded`] reads.
 pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
-    postcard::to_io(value, out).expect("it is plain data");
+    *out = postcard::to_extend(value, std::mem::take(out)).expect("it is plain data");
 }
 
 /// Writes tables, one after another.
@@ -90,6 +128,7 @@ pub fn encode(value: &impl Serialize, out: &mut Vec<u8>) {
 pub struct TableWriter<W> {
     pub out: W,
     pub written_bytes: u64,
+    compresses: bool,
     entries: Vec<u8>,
     /// The first and the last key of `entries`.
     keys: (Key, Key),
@@ -99,22 +138,35 @@ pub struct TableWriter<W> {
 }
 
 impl<W: Write> TableWriter<W> {
-    pub fn new(out: W) -> Self {
+    pub fn new(out: W, compresses: bool) -> Self {
         let (written_bytes, entries, keys, value, directory, table) = Default::default();
-        Self { out, written_bytes, entries, keys, value, directory, table }
+        Self { out, written_bytes, compresses, entries, keys, value, directory, table }
     }
 
     /// Keys must ascend.
     pub fn add(&mut self, key: Key, value: &[u8]) -> io::Result<()> {
+        self.add_numbers(key, [], value)
+    }
+
+    /// Adds a value that consists of the varints of some `numbers`, and the `rest`.
+    #[inline(always)]
+    pub fn add_numbers<const N: usize>(
+        &mut self,
+        key: Key,
+        numbers: [u64; N],
+        rest: &[u8],
+    ) -> io::Result<()> {
+        let value_bytes = numbers.into_iter().map(varint_bytes).sum::<usize>() + rest.len();
         if self.entries.is_empty() {
             self.keys = (key, (0, 0));
         }
         put_varint(key.0 - std::mem::replace(&mut self.keys.1, key).0, &mut self.entries);
-        put_varint((value.len() as u64) << 1 | u64::from(key.1 != 0), &mut self.entries);
+        put_varint((value_bytes as u64) << 1 | u64::from(key.1 != 0), &mut self.entries);
         if key.1 != 0 {
             put_varint(key.1, &mut self.entries);
         }
-        self.entries.extend_from_slice(value);
+        numbers.into_iter().for_each(|it| put_varint(it, &mut self.entries));
+        self.entries.extend_from_slice(rest);
         if self.entries.len() >= BLOCK_BYTES { self.close_block(DIRECTORY_BLOCKS) } else { Ok(()) }
     }
 
@@ -160,10 +212,17 @@ impl<W: Write> TableWriter<W> {
     }
 
     pub fn write_block(&mut self, first: Key, content: &[u8]) -> io::Result<Block> {
-        let compressed = COMPRESSOR.with_borrow_mut(|it| it.compress(content))?;
-        let block = Block { first, offset: self.written_bytes, bytes: compressed.len() as u64 };
-        self.written_bytes += block.bytes;
-        self.out.write_all(&compressed).map(|()| block)
+        let offset = self.written_bytes;
+        let mut write = |bytes: &[u8]| {
+            self.written_bytes += bytes.len() as u64;
+            self.out.write_all(bytes)
+        };
+        if self.compresses {
+            write(&COMPRESSOR.with_borrow_mut(|it| it.compress(content))?)?;
+        } else {
+            [&[PLAIN], content, &xxh3_64(content).to_le_bytes()].into_iter().try_for_each(write)?;
+        }
+        Ok(Block { first, offset, bytes: self.written_bytes - offset })
     }
 }
 
@@ -199,7 +258,7 @@ impl<'a, B: Blocks> Cursor<'a, B> {
     }
 
     /// Moves to the next entry, and returns its key.
-    #[inline]
+    #[inline(always)]
     pub fn advance(&mut self) -> Result<Option<Key>> {
         loop {
             if self.value.end == self.content.len() && !self.next_block()? {
@@ -240,7 +299,7 @@ impl<'a, B: Blocks> Cursor<'a, B> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_entry(&mut self) -> Option<()> {
         let mut rest = &self.content[self.value.end..];
         let (increase, length) = (take_varint(&mut rest)?, take_varint(&mut rest)?);
@@ -251,6 +310,7 @@ impl<'a, B: Blocks> Cursor<'a, B> {
         Some(())
     }
 
+    #[inline(never)]
     fn next_block(&mut self) -> Result<bool> {
         while self.contents.is_empty() {
             if self.blocks.is_empty() {
@@ -276,8 +336,22 @@ mod tests {
 
     impl Blocks for &[u8] {
         fn read(&self, blocks: &[Block]) -> Result<Vec<Arc<Vec<u8>>>> {
-            let read = |it: &Block| decompress(&self[it.offset as usize..][..it.bytes as usize]);
+            let read = |it: &Block| content_of(&self[it.offset as usize..][..it.bytes as usize]);
             Ok(blocks.iter().take(3).map(|it| read(it).unwrap().into()).collect())
+        }
+    }
+
+    #[test]
+    fn a_varint_of_any_length_is_that_of_protobuf_and_is_read_back_whatever_follows() {
+        let near = |bits: u32| [u64::MAX >> bits, 1_u64 << bits, 0xa5a5_5a5a_c3c3_9669_u64 >> bits];
+        for (number, following) in (0..64).flat_map(near).flat_map(|it| [(it, 0), (it, 9)]) {
+            let (mut bytes, mut expected) = (Vec::new(), Vec::new());
+            put_varint(number, &mut bytes);
+            prost::encoding::encode_varint(number, &mut expected);
+            assert_eq!((&bytes, varint_bytes(number)), (&expected, expected.len()));
+            bytes.extend(vec![0xff; following]);
+            let mut rest = &bytes[..];
+            assert_eq!((take_varint(&mut rest), rest.len()), (Some(number), following));
         }
     }
 
@@ -285,7 +359,7 @@ mod tests {
     fn any_range_of_a_table_of_several_directories_has_exactly_its_entries() {
         let entry = |n: u64| ((n / 3 * 7, n % 3), "v".repeat(n as usize % 700));
         let (all, mut writer) =
-            (Vec::from_iter((0..30_000).map(entry)), TableWriter::new(Vec::new()));
+            (Vec::from_iter((0..30_000).map(entry)), TableWriter::new(Vec::new(), true));
         let (empty, table) = (writer.end_table().unwrap(), writer.table_of(all.clone()).unwrap());
         assert!(table.directories.len() > 2);
         let read = |table, range| {
