@@ -81,6 +81,8 @@ pub struct App {
     /// For each destination of notifications, why it is not being told.
     pub notification_troubles: Mutex<BTreeMap<String, Option<String>>>,
     pub catch_up: watch::Sender<CatchUp>,
+    /// Why the store can be followed no further.
+    pub fatal_error: watch::Sender<Option<String>>,
     /// When the index last caught up. The moves of traces before that were only the store's past, read again.
     pub caught_up_micros: AtomicU64,
 }
@@ -135,6 +137,7 @@ impl App {
             freshness: Default::default(),
             notification_troubles: Mutex::default(),
             catch_up: watch::Sender::new(CatchUp::begin()),
+            fatal_error: watch::Sender::new(None),
             caught_up_micros: AtomicU64::new(0),
         }
     }

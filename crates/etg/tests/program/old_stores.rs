@@ -522,6 +522,17 @@ fn a_store_that_a_newer_release_has_upgraded_is_left_alone_by_running_nodes_and_
 }
 
 #[test]
+fn a_page_exits_once_a_newer_release_has_upgraded_its_store() {
+    let world = unpack(14, "lines");
+    let address = etg_harness::free_address().unwrap();
+    let mut page = world.etg(&format!("query --store store --index index --listen {address}"));
+    let is_indexing = || fs::read_dir(world.path("index")).is_ok_and(|mut it| it.next().is_some());
+    page.runs_until("the index", is_indexing);
+    with_store(&world, async |store| store.raise_version(etg_core::Version(1000)).await).unwrap();
+    assert!(page.fails().contains("written by a newer etg"));
+}
+
+#[test]
 fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
     // Each waits for 30 s of calm.
     std::thread::scope(|scope| {

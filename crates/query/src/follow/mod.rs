@@ -40,7 +40,8 @@ use crate::app::{App, Source};
 use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Family, Index, Indexer, Link, Opening, Sharing, merge_late_records};
 
-pub fn run(app: &App) {
+/// Returns only if a newer release has upgraded the store. The index would then lack all further traces.
+pub fn run(app: &App) -> anyhow::Error {
     let mut unusable = Vec::new();
     loop {
         let followed = wait_for_store(app)
@@ -53,6 +54,10 @@ pub fn run(app: &App) {
         } else if app.has_caught_up() {
             // A missing store counted as caught up. This error suggests that one has appeared.
             app.catch_up.send_replace(CatchUp::begin());
+        }
+        if matches!(error.downcast_ref(), Some(StoreError::Newer(_))) {
+            app.freshness_of(Family::Errors).trouble = Some(format!("{error:#}"));
+            return error;
         }
         note_failure(app, Family::Errors, &error);
         thread::sleep(STORE_CHECK_INTERVAL);
