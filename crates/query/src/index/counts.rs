@@ -122,33 +122,49 @@ impl Snapshot {
         let times = in_nanos(&seconds);
         let slots = keys(count_slot(width, seconds.start)..=count_slot(width, seconds.end - 1));
         let counts = Mutex::new(BTreeMap::<_, i64>::new());
-        let segments =
-            Vec::from_iter(self.segments.iter().filter(|it| it.failed.first_in(&times).is_some()));
-        self.read_each(&segments, |segment: &&Arc<Segment>| {
-            let mut cursor = segment.scan(Tab::Counts, slots.clone());
+        let add_table = |segment: &Segment, tab, sign: i64| {
+            let (mut cursor, mut found) = (segment.scan(tab, slots.clone()), Vec::new());
             while let Some((slot, id)) = cursor.advance()? {
                 if is_wanted(id as i64) {
-                    *counts.lock().unwrap().entry((slot_second(slot), id as i64)).or_default() +=
-                        cursor.decoded::<i64>()?;
+                    found.push(((slot_second(slot), id as i64), sign * cursor.decoded::<i64>()?));
+                }
+            }
+            let counts = &mut *counts.lock().unwrap();
+            found.into_iter().for_each(|(key, traces)| *counts.entry(key).or_default() += traces);
+            anyhow::Ok(())
+        };
+        let uncount = |second: i64, id: i64| {
+            if is_wanted(id) {
+                *counts.lock().unwrap().entry((second / width * width, id)).or_default() -= 1;
+            }
+        };
+        let has_rows = |it: &Segment| it.failed.first_in(&times).is_some();
+        let has_removals = |it: &Segment| it.head.removed_times.first_in(&times).is_some();
+        let segments =
+            Vec::from_iter(self.segments.iter().filter(|it| has_rows(it) || has_removals(it)));
+        self.read_each(&segments, |segment: &&Arc<Segment>| {
+            let first_row = self.family_of(segment.head.first_row).first_row;
+            if has_rows(segment) {
+                add_table(segment, Tab::Counts, 1)?;
+            }
+            if has_removals(segment) && segment.has_sums_of_removals(first_row) {
+                add_table(segment, Tab::RemovedCounts, -1)?;
+            } else if has_removals(segment) {
+                for removal in segment.removals(first_row) {
+                    let Some(it) = Some(removal?).filter(|it| times.contains(&it.failed)) else {
+                        continue;
+                    };
+                    it.groups().for_each(|id| uncount(it.failed / NANOS_PER_SECOND, id));
                 }
             }
             Ok(())
         })?;
-        let removing = self.segments.iter().filter(|it| it.removed.first_in(&times).is_some());
-        let removals = removing.flat_map(|it| &it.head.removals);
-        let removed = removals
-            .filter(|it| times.contains(&it.failed) && it.row >= self.family_of(it.row).first_row);
         let expired = self.expired.iter().flat_map(|all| {
             let [start, end] =
                 [seconds.start, seconds.end].map(|bound| all.partition_point(|it| it.0 < bound));
             all[start..end].iter().copied()
         });
-        let mut counts = counts.into_inner().unwrap();
-        let removed =
-            removed.flat_map(|it| it.groups().map(|id| (it.failed / NANOS_PER_SECOND, id)));
-        for (second, id) in removed.chain(expired).filter(|it| is_wanted(it.1)) {
-            *counts.entry((second / width * width, id)).or_default() -= 1;
-        }
-        Ok(counts)
+        expired.for_each(|(second, id)| uncount(second, id));
+        Ok(counts.into_inner().unwrap())
     }
 }

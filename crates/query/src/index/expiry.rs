@@ -50,7 +50,7 @@ impl Writer<'_> {
         while rows.end < first.head.rows().end && snapshot.has_expired(rows.end)? {
             rows.end += 1;
         }
-        self.drop_rows(&snapshot, rows, &expired);
+        self.drop_rows(&snapshot, rows, &expired)?;
         self.drop_dependents()
     }
 
@@ -109,8 +109,13 @@ impl Writer<'_> {
     }
 
     /// Forgets the first `rows`. Those that their segment counts are `expired`.
-    fn drop_rows(&mut self, snapshot: &Snapshot, rows: Range<u64>, expired: &[Removal]) {
-        let removed = snapshot.removed(&rows);
+    fn drop_rows(
+        &mut self,
+        snapshot: &Snapshot,
+        rows: Range<u64>,
+        expired: &[Removal],
+    ) -> Result<()> {
+        let removed = snapshot.removed(&rows)?;
         let counted =
             |it: &Removal| it.groups().zip(std::iter::repeat(it.failed / NANOS_PER_SECOND));
         let mut by_time = Vec::from_iter(expired.iter().flat_map(counted).map(|(id, at)| (at, id)));
@@ -124,6 +129,7 @@ impl Writer<'_> {
             (snapshot.first_row, snapshot.progress.dropped_until) =
                 (rows.end, self.progress.dropped_until);
         });
+        Ok(())
     }
 
     /// Removes the merged rows of the traces that have expired. Late records by themselves are no trace.

@@ -32,7 +32,7 @@ impl Snapshot {
     fn count_peers(&self, found: &mut BTreeMap<String, (u64, TraceId)>) -> Result<()> {
         let rows =
             self.progress.rows.saturating_sub(RECENT_ROWS).max(self.first_row)..self.progress.rows;
-        let removed = self.removed(&rows);
+        let removed = self.removed(&rows)?;
         let segments = self.segments_from(rows.start).iter();
         for entry in segments.flat_map(|it| {
             it.rows_in::<(TraceId, Vec<String>)>(Tab::Peers, rows.clone(), |row| {

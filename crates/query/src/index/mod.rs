@@ -13,6 +13,7 @@
 //! Old rows leave by `expiry`. A [`Reader`] answers a request from one [`Snapshot`](snapshot::Snapshot).
 
 mod allowance;
+mod arriving;
 mod build;
 mod compaction;
 mod comparison;

@@ -156,7 +156,8 @@ impl Snapshot {
                     (left.start..cut, cut..left.end)
                 }
             };
-            let mut listed = self.listed_in(segment, rows, |_| true).collect::<Result<Vec<_>>>()?;
+            let mut listed =
+                self.listed_in(segment, rows, |_| true)?.collect::<Result<Vec<_>>>()?;
             if at_end {
                 listed.reverse();
             }

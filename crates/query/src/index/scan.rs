@@ -222,9 +222,8 @@ impl<'a> Scan<'a> {
         }
         let (is_wanted, mut found) =
             (|row| is_match(row) && wanted.binary_search(&row).is_ok(), Vec::new());
-        for entry in
-            runs(&wanted).flat_map(|rows| self.snapshot.listed_in(segment, rows, is_wanted))
-        {
+        let listed = runs(&wanted).map(|rows| self.snapshot.listed_in(segment, rows, is_wanted));
+        for entry in listed.collect::<Result<Vec<_>>>()?.into_iter().flatten() {
             let (row, brief) = entry?;
             let place = Place { failed: brief.failed, rank: brief.rank };
             let fits = place < before

@@ -12,8 +12,10 @@ use foldhash::HashMap;
 
 use super::storage::chain::Boundary;
 use super::storage::family::Family;
-use super::storage::rows::{Brief, GroupTally, Kind, Progress, Removal, Row, Source};
+use super::storage::removals::ALL_TIME;
+use super::storage::rows::{Brief, GroupTally, Kind, Progress, Row, Source};
 use super::storage::segment::{Backend, Segment, Tab};
+use super::storage::table::keys;
 use super::terms::{Fact, Terms};
 
 /// It is of one [`Family`], or [of both](Self::joined).
@@ -115,9 +117,13 @@ impl Snapshot {
 
     /// Takes one trace out of the tally of `group`.
     pub(super) fn uncount(&mut self, group: i64) {
+        self.uncount_many(group, 1);
+    }
+
+    fn uncount_many(&mut self, group: i64, traces: i64) {
         let Some(tally) = self.groups.get_mut(&group) else { return };
-        tally.traces -= 1;
-        if tally.traces == 0 {
+        tally.traces -= traces;
+        if tally.traces <= 0 {
             self.groups.remove(&group);
         }
     }
@@ -149,15 +155,13 @@ impl Snapshot {
     }
 
     /// Those of `rows` that are removed although their segment has their briefs. They are sorted.
-    pub(super) fn removed(&self, rows: &Range<u64>) -> Vec<u64> {
-        let within = self.segments_from(rows.start).iter().flat_map(|segment| {
-            let all = &segment.head.removals;
-            let later = &all[all.partition_point(|it| it.row < rows.start)..];
-            later.iter().map(|it| it.row).take_while(|&row| row < rows.end)
-        });
-        let mut removed = Vec::from_iter(within);
+    pub(super) fn removed(&self, rows: &Range<u64>) -> Result<Vec<u64>> {
+        let mut removed = Vec::new();
+        self.segments_from(rows.start)
+            .iter()
+            .try_for_each(|it| it.add_removed(rows, &mut removed))?;
         removed.sort_unstable();
-        removed
+        Ok(removed)
     }
 
     /// Those of `rows` that are in `segment`, are wanted, and are in the lists and counts.
@@ -166,17 +170,17 @@ impl Snapshot {
         segment: &Segment,
         rows: Range<u64>,
         is_wanted: impl Fn(u64) -> bool,
-    ) -> impl Iterator<Item = Result<(u64, Brief)>> {
+    ) -> Result<impl Iterator<Item = Result<(u64, Brief)>>> {
         let rows = rows.start.max(self.family_of(rows.start).first_row)..rows.end;
-        let removed = self.removed(&rows);
+        let removed = self.removed(&rows)?;
         let is_wanted = move |row| is_wanted(row) && removed.binary_search(&row).is_err();
         let briefs = segment.rows_in::<Brief>(Tab::Briefs, rows, is_wanted);
-        briefs.filter(|entry| !entry.as_ref().is_ok_and(|it| it.1.kind == Kind::Late))
+        Ok(briefs.filter(|entry| !entry.as_ref().is_ok_and(|it| it.1.kind == Kind::Late)))
     }
 
     pub(super) fn brief_if_listed(&self, row: u64) -> Result<Option<Brief>> {
         let Some(segment) = self.segments_from(row).first() else { return Ok(None) };
-        Ok(self.listed_in(segment, row..row + 1, |_| true).next().transpose()?.map(|it| it.1))
+        Ok(self.listed_in(segment, row..row + 1, |_| true)?.next().transpose()?.map(|it| it.1))
     }
 
     /// The unexpired rows of `segment` that have an ID or a kind.
@@ -229,6 +233,19 @@ impl Snapshot {
         side_by_side(taken.as_ref().map_or(1, |it| it.num_permits()), items, read)
     }
 
+    /// How many unexpired traces of each group a `segment` removes from earlier ones.
+    fn removed_by_group(&self, segment: &Segment) -> Result<HashMap<i64, i64>> {
+        if segment.has_sums_of_removals(self.first_row) {
+            let sums = segment.scan(Tab::RemovedCounts, keys(ALL_TIME..=ALL_TIME)).entries();
+            return sums.map(|it| it.map(|((_, group), traces)| (group as i64, traces))).collect();
+        }
+        let mut sums = HashMap::default();
+        for removal in segment.removals(self.first_row) {
+            removal?.groups().for_each(|group| *sums.entry(group).or_default() += 1);
+        }
+        Ok(sums)
+    }
+
     /// Adds up [`Self::groups`] from the segments.
     pub(super) fn tally_groups(&self) -> Result<HashMap<i64, GroupTally>> {
         let mut sum = Self { groups: HashMap::default(), ..self.clone() };
@@ -240,10 +257,14 @@ impl Snapshot {
                 sum.groups.entry(id as i64).and_modify(|it| it.add(&tally)).or_insert(tally);
             }
         }
-        let removals = self.segments.iter().flat_map(|it| &it.head.removals);
-        let removed = removals.filter(|it| it.row >= self.first_row).flat_map(Removal::groups);
-        let expired = self.expired.iter().flat_map(|it| it.iter().map(|it| it.1));
-        removed.chain(expired).for_each(|group| sum.uncount(group));
+        for segments in self.segments.chunks(8) {
+            let removed = self.read_each(segments, |it| self.removed_by_group(it))?;
+            removed
+                .into_iter()
+                .flatten()
+                .for_each(|(group, traces)| sum.uncount_many(group, traces));
+        }
+        self.expired.iter().flat_map(|it| it.iter()).for_each(|it| sum.uncount(it.1));
         Ok(sum.groups)
     }
 }

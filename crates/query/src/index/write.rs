@@ -3,14 +3,13 @@
 //! A held trace has a row like any other, made from its newest snapshot in the store. The segment that adds a newer
 //! snapshot, or the released trace, also removes that row. So at no moment is a trace listed or counted twice.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Result;
 use etg_core::WindowId;
 use etg_span::TraceId;
-use foldhash::HashMap;
 
+use super::arriving::{Arriving, SNAPSHOT_BYTES};
 use super::build::chunk::Chunk;
 use super::state::Index;
 use super::storage::chain::{Boundary, Link};
@@ -19,9 +18,6 @@ use super::storage::rows::{Brief, Kind, Progress, Removal, Source};
 use super::storage::segment::{Backend, Body, Head, Segment, Tab};
 use super::terms::Fact;
 
-/// About the memory that it takes to remember a listed snapshot.
-const SNAPSHOT_BYTES: usize = 160;
-
 /// The only one that adds or removes rows.
 pub struct Writer<'a> {
     pub(super) index: &'a Index,
@@ -29,31 +25,23 @@ pub struct Writer<'a> {
     /// It becomes that of the next segment.
     pub progress: Progress,
     end: Boundary,
-    /// The one listed snapshot of each held trace. The second map has the same by row.
-    arriving: HashMap<TraceId, Removal>,
-    arriving_rows: BTreeMap<u64, (TraceId, WindowId)>,
+    arriving: Arriving,
     /// The traces that the next segment moves, each with its time of failure so far.
     pub(super) moving: Vec<(TraceId, i64)>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(index: &'a Index) -> Result<Self> {
-        let (snapshot, (arriving, arriving_rows)) = (index.snapshot(), Default::default());
+        let (snapshot, arriving) = (index.snapshot(), Arriving::default());
         let (backend, progress, end) = (snapshot.backend.clone(), snapshot.progress, snapshot.end);
-        let mut writer =
-            Self { index, backend, progress, end, arriving, arriving_rows, moving: Vec::new() };
+        let mut writer = Self { index, backend, progress, end, arriving, moving: Vec::new() };
         for row in snapshot.rows_from(progress.arriving_from, Fact::Kind(Kind::Arriving)) {
             let row = row?;
             if let Some(brief) = snapshot.brief_if_listed(row)? {
-                writer.note_snapshot(snapshot.row(row)?.id, brief.removal(row), brief.window);
+                writer.arriving.insert(snapshot.row(row)?.id, brief.removal(row), brief.window);
             }
         }
         Ok(writer)
-    }
-
-    fn note_snapshot(&mut self, id: TraceId, removal: Removal, window: WindowId) {
-        self.arriving.insert(id, removal);
-        self.arriving_rows.insert(removal.row, (id, window));
     }
 
     /// Notes that the next segment lists the trace `id` by a `new` row, instead of the `old` one.
@@ -62,22 +50,21 @@ impl<'a> Writer<'a> {
     }
 
     pub fn has_snapshots(&self) -> bool {
-        !self.arriving.is_empty()
+        self.arriving.len() > 0
     }
 
     /// Adds the rows that were made from `source` with this much `effort`. Returns whether they have a trace that the
     /// index did not have as a snapshot.
     pub fn add(&mut self, mut chunk: Chunk, source: &Source, effort: u64) -> Result<bool> {
         chunk.head.tables[Tab::Sources as usize] = chunk.writer.table_of([((0, 0), source)])?;
-        let snapshots_max = self.index.common.limits.cache_bytes / 2 / SNAPSHOT_BYTES;
+        let snapshots_max = self.index.common.limits.cache_bytes / SNAPSHOT_BYTES;
         let (mut removals, mut traces) = (Vec::new(), 0);
         for (row, &(id, brief)) in (self.progress.rows..).zip(&chunk.briefs) {
             if brief.kind == Kind::Late {
                 continue;
             }
             traces += 1;
-            if let Some(old) = self.arriving.remove(&id) {
-                self.arriving_rows.remove(&old.row);
+            if let Some(old) = self.arriving.take(id) {
                 self.note_replacement(id, old, &brief);
                 removals.push(old);
             }
@@ -85,7 +72,7 @@ impl<'a> Writer<'a> {
             if brief.kind == Kind::Arriving && self.arriving.len() >= snapshots_max {
                 removals.push(brief.removal(row));
             } else if brief.kind == Kind::Arriving {
-                self.note_snapshot(id, brief.removal(row), brief.window);
+                self.arriving.insert(id, brief.removal(row), brief.window);
             }
         }
         let has_news = traces > removals.len();
@@ -101,10 +88,7 @@ impl<'a> Writer<'a> {
 
     /// Removes the snapshots of all windows before `below`.
     pub fn drop_snapshots(&mut self, below: WindowId) -> Result<()> {
-        let mut removals = Vec::new();
-        while let Some(oldest) = self.arriving_rows.first_entry().filter(|it| it.get().1 < below) {
-            removals.extend(self.arriving.remove(&oldest.remove().0));
-        }
+        let removals = self.arriving.take_below(below);
         self.remove(removals)
     }
 
@@ -115,14 +99,13 @@ impl<'a> Writer<'a> {
     /// Each of the `removals` must be of a row that is listed or has expired.
     pub(super) fn append(
         &mut self,
-        chunk: Chunk,
+        mut chunk: Chunk,
         mut removals: Vec<Removal>,
         effort: u64,
     ) -> Result<()> {
         let (first_row, first_window) = (self.progress.rows, self.progress.checkpoint.window);
         self.progress.rows += chunk.briefs.len() as u64;
-        self.progress.arriving_from =
-            self.arriving_rows.keys().next().map_or(self.progress.rows, |it| *it);
+        self.progress.arriving_from = self.arriving.first_row().unwrap_or(self.progress.rows);
         let to = Boundary {
             window: first_window.next(),
             effort: self.end.effort + effort + 1,
@@ -135,8 +118,8 @@ impl<'a> Writer<'a> {
             family: self.index.family,
         };
         removals.sort_unstable();
-        let head =
-            Head { link, first_row, first_window, progress: self.progress, removals, ..chunk.head };
+        chunk.head.write_removals(&removals, &mut chunk.writer)?;
+        let head = Head { link, first_row, first_window, progress: self.progress, ..chunk.head };
         let bytes: Arc<[u8]> = head.write(chunk.writer)?.into();
         let segment =
             Segment::new(&self.backend, head, Body::Memory(bytes.clone()), bytes.len() as u64);
@@ -148,7 +131,7 @@ impl<'a> Writer<'a> {
             for (id, tally) in chunk.groups {
                 snapshot.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert(tally);
             }
-            for removal in &segment.head.removals {
+            for removal in &removals {
                 if removal.row >= snapshot.first_row {
                     removal.groups().for_each(|it| snapshot.uncount(it));
                 }

@@ -12,11 +12,11 @@ use strum::VariantArray;
 use super::chain::Link;
 use super::extent::Extent;
 use super::posting_list::ListWriter;
+use super::removals::{ALL_TIME, sums_of};
 use super::rows::{CallCounts, GroupTally, Removal, Usage};
 use super::segment::{Head, Segment, Tab, Zone};
 use super::table::{Key, TableWriter, encode};
 use super::tournament::{OfAnyKey, OfTerm, Rank, Tournament};
-use crate::index::schema::count_keys;
 
 const ZONE_ROWS_MAX: u64 = 4_096;
 
@@ -33,27 +33,28 @@ pub fn merge(
 ) -> Result<Head> {
     let heads = || inputs.iter().map(|it| &it.head);
     let Head { first_row, first_window, .. } = inputs[0].head;
-    let mut removals = Vec::from_iter(heads().flat_map(|it| &it.removals).copied());
+    let mut removals = inputs.iter().flat_map(|it| it.removals(0)).collect::<Result<Vec<_>>>()?;
     removals.sort_unstable();
-    let within = removals.split_off(removals.partition_point(|it| it.row < first_row));
-    removals.shrink_to_fit();
+    let (passed_on, within) = removals.split_at(removals.partition_point(|it| it.row < first_row));
     let mut head = Head {
         link,
         first_row,
         first_window,
         progress: inputs[inputs.len() - 1].head.progress,
-        tables: Default::default(),
         zones: zones(inputs),
-        removals,
         first_merged: heads().filter_map(|it| it.first_merged).min(),
         last_failed: heads().rev().find_map(|it| it.last_failed),
         sampled_windows: Extent::of_all(heads().map(|it| &it.sampled_windows)),
+        ..Head::default()
     };
-    let mut merger = Merger { inputs, removals: &within, writer };
+    let removed = &sums_of(within);
+    let mut merger = Merger { inputs, removals: within, removed, writer };
     for &tab in Tab::VARIANTS {
         merger.merge_table(tab)?;
         head.tables[tab as usize] = merger.writer.end_table()?;
     }
+    head.write_removals(passed_on, &mut merger.writer)?;
+    head.tables[Tab::RemovedCounts as usize] = merger.writer.table_of(sums_of(passed_on))?;
     head.write(merger.writer)?.flush()?;
     Ok(head)
 }
@@ -101,19 +102,14 @@ struct Merger<'a, 'b> {
     inputs: &'a [Arc<Segment>],
     /// Those that are carried out.
     removals: &'a [Removal],
+    /// Their [sums](sums_of).
+    removed: &'a HashMap<Key, i64>,
     writer: TableWriter<&'b mut dyn Write>,
 }
 
 impl Merger<'_, '_> {
     fn merge_table(&mut self, tab: Tab) -> Result<()> {
-        let mut removed = HashMap::<Key, i64>::default();
-        let mut count = |key| *removed.entry(key).or_default() += 1;
-        let counted = self.removals.iter().flat_map(|it| it.groups().map(|id| (id, it.failed)));
-        match tab {
-            Tab::Counts => counted.flat_map(|(id, failed)| count_keys(id, failed)).for_each(count),
-            Tab::Groups => counted.for_each(|(id, _)| count((id as u64, 0))),
-            _ => {}
-        }
+        let removed = self.removed;
         let has_any_left = |key, traces: &mut i64| {
             *traces -= removed.get(&key).unwrap_or(&0);
             *traces > 0
@@ -124,9 +120,9 @@ impl Merger<'_, '_> {
             Tab::Rows | Tab::Sources => self.append_rows(tab, &[]),
             Tab::TagSets => self.add_up(tab, |(), ()| {}, |_, ()| true),
             Tab::Counts => self.add_up(tab, |sum: &mut i64, more| *sum += more, has_any_left),
-            Tab::Groups => {
-                self.add_up(tab, GroupTally::add, |key, it| has_any_left(key, &mut it.traces))
-            }
+            Tab::Groups => self.add_up(tab, GroupTally::add, |(id, _), it| {
+                has_any_left((ALL_TIME, id), &mut it.traces)
+            }),
             Tab::CallsByWindow => {
                 let add = |sum: &mut CallCounts, more: &CallCounts| {
                     more.iter().for_each(|(key, calls)| *sum.entry(*key).or_default() += calls)
@@ -134,6 +130,8 @@ impl Merger<'_, '_> {
                 self.add_up(tab, add, |_, _| true)
             }
             Tab::Services | Tab::Operations | Tab::Calls => self.merge_names(tab),
+            // The caller writes these.
+            Tab::Removals | Tab::RemovedCounts => Ok(()),
         }
     }
 

@@ -7,6 +7,7 @@ pub mod family;
 pub mod merge;
 pub mod posting_list;
 pub mod recent;
+pub mod removals;
 pub mod rows;
 pub mod segment;
 pub mod table;

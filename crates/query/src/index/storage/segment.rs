@@ -27,7 +27,7 @@ use super::extent::Extent;
 use super::family::Family;
 use super::posting_list;
 use super::recent::RecentFrames;
-use super::rows::{Progress, Removal};
+use super::rows::Progress;
 use super::table::{
     ALL_KEYS, Block, Blocks, Cursor, Key, Table, TableWriter, content_of, encode, keys,
 };
@@ -70,6 +70,11 @@ pub enum Tab {
     Calls,
     /// A window: what its traces have added under each key of [`Self::Calls`]. That is subtracted once the window has expired.
     CallsByWindow,
+    /// A row, by its number in the whole index, that the segment [removes](super::removals) but some table still counts: how that
+    /// is counted.
+    Removals,
+    /// As [`Self::Counts`], of those rows.
+    RemovedCounts,
 }
 
 /// Consecutive rows, with the bounds by which a search passes over them.
@@ -89,10 +94,11 @@ pub struct Head {
     pub first_window: WindowId,
     pub progress: Progress,
     /// In the order of [`Tab`].
-    pub tables: [Table; 13],
+    pub tables: [Table; 15],
     pub zones: Vec<Zone>,
-    /// The rows that it removes, but that some table still counts. They are sorted.
-    pub removals: Vec<Removal>,
+    /// The rows in [`Tab::Removals`], and when their traces failed.
+    pub removed_rows: Extent,
+    pub removed_times: Extent,
     /// The first row for which one of its [merged](super::rows::Kind::Merged) rows stands.
     pub first_merged: Option<u64>,
     /// About when its last traces failed.
@@ -181,9 +187,8 @@ pub struct Segment {
     pub number: u64,
     pub head: Head,
     pub bytes: u64,
-    /// When the traces of its rows, and those of its removals, failed.
+    /// When the traces of its rows failed.
     pub failed: Extent,
-    pub removed: Extent,
     /// When the oldest of its rows were indexed, or it was opened.
     pub made_at: Instant,
     /// Whether the store is known to have it.
@@ -198,7 +203,6 @@ impl Segment {
         Self {
             number: NUMBERS.fetch_add(1, Relaxed),
             failed: Extent::of_all(head.zones.iter().map(|it| &it.failed)),
-            removed: Extent::of_times(head.removals.iter().map(|it| it.failed)),
             head,
             bytes,
             made_at: Instant::now(),

@@ -47,6 +47,12 @@ pub struct Table {
     directories: Vec<Block>,
 }
 
+impl Table {
+    pub fn is_empty(&self) -> bool {
+        self.directories.is_empty()
+    }
+}
+
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> = {
         let mut compressor = Compressor::new(1).expect("the level exists");
