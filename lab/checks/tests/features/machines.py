@@ -3,6 +3,7 @@
 senders=   collectors (real ones behind HAProxy, both configured as in deploy/senders) or direct (a model that knows all machines)
 faults=    the kinds of fault, with commas between them
 flaky=     the share of the bucket's requests that fail, lose their reply or land late
+load=      so many healthy spans a second go through the Collectors too
 release=   that release runs alone on a fifth machine at first. The others join after 15 s, and it is stopped 25 s later
 """
 
@@ -23,6 +24,7 @@ from network import HUB, Host
 from record import Record
 
 STORE, SHIPPED = "s3://traces/joined", Path(__file__).resolve().parents[4] / "deploy/senders"
+LOAD, SECONDS = option("load", 0), option("seconds", 90)
 KINDS = option("faults", "kill,power,pause,cut,split,no-bucket,drain,clone,supervisor,node").split(",")
 os.environ.update(AWS_ENDPOINT=f"http://{HUB}:7070", AWS_ALLOW_HTTP="true", AWS_REGION="us-east-1", NO_PROXY="*", no_proxy="*")
 os.environ.update(AWS_ACCESS_KEY_ID="made-up", AWS_SECRET_ACCESS_KEY="made-up-too")
@@ -88,6 +90,9 @@ def start_collectors() -> list[Queue]:
         (HOME / f"otelcol-{number}.yaml").write_text(config + "  telemetry: {metrics: {level: none}}\n")
         start(CACHE / "check-otelcol", "--config", HOME / f"otelcol-{number}.yaml", log=f"otelcol-{number}.log")
     until(lambda: all(map(listens, [4317, 5000, 5001, 5002])), 60) or give_up("no Collectors or no HAProxy")
+    for port in [5000, 5001, 5002] if LOAD else []:
+        flags = [f"--seconds={SECONDS}", f"--rate={LOAD // 3}", f"--seed={port}", f"--opening={int(time.time())}"]
+        start(ETG, "generate", f"http://127.0.0.1:{port}", "--live", "--streams=2", "--failing=0", *flags, log="load.log")
     return [Queue(lambda port=port: [f"127.0.0.1:{port}"], workers=1) for port in [5000, 5001, 5002]]
 
 
@@ -113,7 +118,7 @@ if option("senders", "direct") == "collectors":
 else:
     addresses = [f"{it.ip}:4317" for it in machines + [old] * bool(RELEASE)]
     senders = [Queue(lambda: addresses, option("in_flight", 4), option("backoff", 1.0)) for _ in range(6)]
-traffic, end = Traffic(record, senders), now() + option("seconds", 90)
+traffic, end = Traffic(record, senders), now() + SECONDS
 (HOME / "flaky").write_text(f"{option('flaky', 0.0)} {option('latency', 0.02)}")
 threads = [background(traffic.run, end)]
 if RELEASE:

@@ -2,7 +2,8 @@
 
 style=     how they rotate, as in STYLES
 reach=     time or lines
-faults=    chaos, outage (no cluster runs for 12 s) or none
+faults=    chaos, outage (no cluster runs for 12 s), move (the folder is then also copied to another disk) or none
+pattern=   the names that are read, if not the default
 earlier=1  each file has a rotated one from before the store, which must not be read
 release=   begins with that release, which is killed after 15 s. `rotations_in_swap` come before the new one starts
 """
@@ -22,6 +23,7 @@ from harness import background, now, option, say
 from record import Record, Span, Trace
 
 STYLE, REACH, SECONDS = "create" if CONTROL else option("style", "create"), option("reach", "time"), option("seconds", 60)
+PATTERN = option("pattern", "")
 FAULTS = "none" if CONTROL else option("faults", "chaos")
 TRACES_A_TICK, TICK_SECONDS, ROTATION_SECONDS = option("traces", 30), 0.05, option("every", 4.0)
 
@@ -112,6 +114,17 @@ def rotate(writer: Writer) -> None:
         rotate_once(writer)
 
 
+def move_folder() -> None:
+    """Gives each file a new inode and time of birth, as a move to another disk does."""
+    with folder_lock:
+        [it.lock.acquire() for it in writers]
+        STREAMS.rename(HOME / "old-disk")
+        subprocess.run(["cp", "-a", HOME / "old-disk", STREAMS], check=True)
+        for writer in writers:
+            writer.file = writer.path.open("ab", buffering=0)
+            writer.lock.release()
+
+
 def clean() -> None:
     while time.sleep(5) or now() < end:
         with folder_lock:
@@ -133,7 +146,7 @@ writers, record, folder_lock, deleted = (
 for writer in writers * option("earlier", 0):
     Path(f"{writer.path}.1").write_bytes(b"".join(Span(Trace(), is_error=True).line() for _ in range(random.randrange(3000))))
 reach = ["--reach-time", "3s", "--lookback", "10s"] if REACH == "time" else ["--reach", 2000]
-cluster = Cluster("--streams", STREAMS, "--follow", "--collectors", 3, "--assemblers", 2, *reach)
+cluster = Cluster("--streams", STREAMS / PATTERN, "--follow", "--collectors", 3, "--assemblers", 2, *reach)
 record.follow()
 end = now() + SECONDS
 threads = [background(write_traces)]
@@ -147,10 +160,13 @@ if FAULTS == "chaos":
 elif FAULTS == "outage":
     time.sleep(5)
     cluster.outage(lambda: time.sleep(12))
+elif FAULTS == "move":
+    time.sleep(12)
+    cluster.outage(lambda: (time.sleep(option("before", 0)), move_folder(), time.sleep(option("after", 0))))
 for thread in threads:
     thread.join()
 for writer in writers:
-    Path(f"{writer.path}.done").touch()
+    writer.write(b"\n" * 4000) if PATTERN else Path(f"{writer.path}.done").touch()
 record.await_output(25)
 time.sleep(3)
 say(f"{sum(it.rotations for it in writers)} rotations, {len(deleted)} files deleted.", logged())
