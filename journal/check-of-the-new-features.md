@@ -19,6 +19,7 @@ A partial trace fails a case even if it is marked. The loads are light: 600 to 4
 | [FE1](bugs/fe1-rotations-that-count-upwards.md) | Lost, doubled and unmarked partial traces, from rotated files that count upwards | A pause of all collectors |
 | [FE7](bugs/fe7-old-rotations-are-appended.md) | The same, from a file under an unusual name | No fault |
 | [FE3, FE4](bugs/fe3-steady-sender-does-not-reconnect.md) | Partial traces, without and with a mark | A receiver's restart as a steady sender is cut off |
+| [FE9, FE10](bugs/fe9-one-way-cuts-of-a-steady-sender.md) | Partial traces, with and without a mark | A steady sender loses its replies, or its large packets |
 | [FE2](bugs/fe2-copy-of-a-rotated-file.md) | Doubled spans, from the copy of a rotated file | No fault |
 | [FE6](bugs/fe6-version-rises-too-soon.md) | Wrong answers of an older page, and a stopped export or intake | An upgrade |
 | [FE5](bugs/fe5-silence-is-dated-too-early.md) | Needless marks | A cut of all nodes |
@@ -30,12 +31,15 @@ All three faults of files come from trusting a name, or from comparing only with
 
 | Script | Input and faults | Runs that held | Failing traces in a run |
 |---|---|---|---|
-| `rotation.py` | logrotate's `create`, `dateext` and `extension`, a copy and a truncation, and with a reach in time any name, as often as every second. Nodes are killed and paused, and a cleaner obeys `etg positions` | 17 | 1,700 |
+| `rotation.py` | logrotate's `create`, `dateext` and `extension`, a copy and a truncation, other names, patterns that match rotated files, and a folder that moves to another disk. Nodes are killed and paused, and a cleaner obeys `etg positions` | 28 | 900 to 1,800 |
 | `pods.py` | Files that come, idle and go, with names that look like rotations of each other and are used again | 3 | 4,700 |
 | `topics.py` | Three topics that gain partitions, one with aborted transactions | 1 | 7,071 |
-| `machines.py` | Four machines on a bucket, two at a time killed, paused, cut off, split from the others, drained or cloned. One run had real Collectors and HAProxy, one a bucket of 0.3 s that spoils a request in 20, and one began with 436a3c48 | 5 | 2,500 to 3,200 |
+| `machines.py` | Four machines on a bucket, two at a time killed, paused, cut off, split from the others, drained or cloned. One run had real Collectors and HAProxy, one a bucket of 0.3 s that spoils a request in 20, one a bucket of 1 s, and one began with 436a3c48 | 7 | 1,700 to 3,200 |
 | `routes.py`, `kafka_routes.py` | Six OTLP routes with tenants, or two Kafka routes, whose exporters are killed, paused and divided while backends refuse. Two runs began with 436a3c48 | 5 | 1,400 to 1,700 |
-| `steady.py` | A real Collector is cut off for 40 s, with a second fault after 10 s | 8 | 690 |
+| `steady.py` | A real Collector is cut off for 40 s, with a second fault after 10 s. Or it loses what it sends, or 60% of that, or a failover is declared | 19 | 400 to 700 |
+| `limit.py` | Two tenants flood the export limit beside a quiet one | 4 | 18,700 |
+
+With faults, `limit.py` exported 430 to 490 spans for each second of its traffic at a limit of 300, and 320 without. The manual lets a backlog use further seconds without a bound, so that was not judged.
 
 ## The scenarios that failed untraced
 

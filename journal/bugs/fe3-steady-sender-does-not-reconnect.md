@@ -12,6 +12,7 @@
 | FE3 | 0.3 or 0.5 s into it, by SIGKILL or SIGTERM | 62 to 93, **without a mark** | 5 |
 | FE4 | 1.5 or 3 s into it | 78 and 75, marked | 2 |
 
+A pause of all nodes for 4 s at the cut's start had the effect of FE4: 62 partial traces, and a silence that the plans call explained.
 The missing spans are in late records. 436a3c48 behaves as in FE3, but promised nothing for steady senders.
 
 **Cause of FE3.** The plans have no silence. The process that had the connection has ended before it could note one, and its successor knows no steady sender.

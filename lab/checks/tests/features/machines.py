@@ -12,6 +12,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -92,7 +93,9 @@ def start_collectors() -> list[Queue]:
     until(lambda: all(map(listens, [4317, 5000, 5001, 5002])), 60) or give_up("no Collectors or no HAProxy")
     for port in [5000, 5001, 5002] if LOAD else []:
         flags = [f"--seconds={SECONDS}", f"--rate={LOAD // 3}", f"--seed={port}", f"--opening={int(time.time())}"]
-        start(ETG, "generate", f"http://127.0.0.1:{port}", "--live", "--streams=2", "--failing=0", *flags, log="load.log")
+        generators.append(
+            start(ETG, "generate", f"http://127.0.0.1:{port}", "--live", "--streams=2", "--failing=0", *flags, log="load.log")
+        )
     return [Queue(lambda port=port: [f"127.0.0.1:{port}"], workers=1) for port in [5000, 5001, 5002]]
 
 
@@ -113,6 +116,7 @@ for machine in [old] if RELEASE else machines:
 os.environ["AWS_ENDPOINT"] = f"http://{HUB}:7071"
 record.follow()
 os.environ["AWS_ENDPOINT"] = f"http://{HUB}:7070"
+generators = list[subprocess.Popen[bytes]]()
 if option("senders", "direct") == "collectors":
     senders = start_collectors()
 else:
@@ -133,7 +137,9 @@ for thread in threads:
 (HOME / "flaky").write_text("0 0")
 for sender in senders:
     sender.bodies.join()
-say("all is sent")
+if any(it.wait(120) for it in generators):
+    give_up("the load has failed:", logged("load.log", words=[""]))
+say("all is sent.", logged("load.log", words=[""]) if generators else "")
 record.await_output(200)
 time.sleep(12)
 record.judge_store()
