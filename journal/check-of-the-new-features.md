@@ -39,7 +39,7 @@ All three faults of files come from trusting a name, or from comparing only with
 | `steady.py` | A real Collector is cut off for 40 s, with a second fault after 10 s. Or it loses what it sends, or 60% of that, or a failover is declared | 19 | 400 to 700 |
 | `limit.py` | Two tenants flood the export limit beside a quiet one | 4 | 18,700 |
 
-With faults, `limit.py` exported 430 to 490 spans for each second of its traffic at a limit of 300, and 320 without. The manual lets a backlog use further seconds without a bound, so that was not judged.
+With faults, `limit.py` exported 430 to 490 spans for each second of its traffic at a limit of 300, and 310 without. The manual lets a backlog use further seconds without a bound, so that was not judged.
 
 ## The scenarios that failed untraced
 
