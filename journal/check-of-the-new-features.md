@@ -6,7 +6,7 @@ The machine had 32 cores and a load average of 45 to 120, so the new cases judge
 ## How
 
 [`lab/checks/tests/features`](../lab/checks/tests/features) records every span that is sent, and compares that with `etg cat`, its late records, one `etg cat --follow`, and what backends and Kafka get.
-A partial trace fails a case even if it is marked. The loads are light: 600 to 4,000 spans a second, and 18,000 in one run of files.
+A partial trace fails a case even if it is marked. The loads are light: 600 to 4,000 spans a second, 18,000 in one run of files, and 60,000 in one of machines.
 
 - The spans of a trace go through different files or senders, and nothing announces them. So no hold can hide a missing wait.
 - Each span has its own team and tenant, so a route or a tenant that goes by the wrong span shows.
@@ -38,6 +38,8 @@ All three faults of files come from trusting a name, or from comparing only with
 | `routes.py`, `kafka_routes.py` | Six OTLP routes with tenants, or two Kafka routes, whose exporters are killed, paused and divided while backends refuse. Two runs began with 436a3c48 | 5 | 1,400 to 1,700 |
 | `steady.py` | A real Collector is cut off for 40 s, with a second fault after 10 s. Or it loses what it sends, or 60% of that, or a failover is declared | 19 | 400 to 700 |
 | `limit.py` | Two tenants flood the export limit beside a quiet one | 4 | 18,700 |
+
+The cases of steady senders ran again at ed2c0284: the eight of V20 held, and the six of FE3, FE4, FE9 and FE10 failed as before. The machines also held there with 60,000 further spans a second through real Collectors.
 
 With faults, `limit.py` exported 430 to 490 spans for each second of its traffic at a limit of 300, and 310 without. The manual lets a backlog use further seconds without a bound, so that was not judged.
 

@@ -11,7 +11,7 @@ A new assembler raises the version as soon as no older receiver is running. It d
 | R76 | An older `etg query` did not exit, and only logged that indexing is paused. It answered 404 for 45 traces that were output, gave 5 with too few spans, and called 3 "Still arriving" | The same |
 | R18, R22 | The last older receiver was killed, and the version rose 8 s later. That receiver could not start again, and no rollback was left. When the only new one was killed too, nothing took requests for 22 s | `upgrade-mixed-chaos`, 576182437 |
 
-By reading, today's page would do the same at the next version. `note_failure` in `query/src/follow/mod.rs` only records `StoreError::Newer`, and `http/ready.rs` trusts an index that has once caught up.
+The page of 1c7037c8 would have done the same at the next version, by reading. Since 766b1eba it exits, which does not help a page of 436a3c48.
 
 R46 failed in those runs too, which was [the check's own fault](../changed-tests.md#etg-show-of-an-older-release).
 
