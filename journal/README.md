@@ -136,6 +136,7 @@ was doing other work too. Every answer was right.
 - [The split of the crates](split-of-the-crates.md): `core` and `cluster` became thirteen, along the imports that they had.
 - [Exporting sampled traces](exporting-sampled-traces.md): the assembler decides what goes out, a limit that is shared among kinds of failure, and thresholds.
 - [Routing and tenants](routing-and-tenants.md): an exporter remembers its choices by window, and each tenant has a limit of its own.
+- [Sending early](sending-early.md): some snapshots are pieces, and the table marks what they have had, so that an exporter remembers no trace.
 - [Parallel export](parallel-export.md): pages and batches on threads, many requests in flight, and shares among processes.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.

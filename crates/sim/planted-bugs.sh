@@ -1085,3 +1085,18 @@ file=assembler/src/table/examining.rs plant failure-changes-the-tenant a_sampled
     'was_sampled && plan.version >= Version::V15' 'false'
 file=assembler/src/table/exporting.rs plant tenants-share-one-limit a_flood_in_one_tenant \
     'plan.settings.tenant_attribute.is_some()' 'false'
+# Early pieces.
+file=assembler/src/table/listing.rs plant takeover-forgets-early-pieces each_span_of_a_held_trace_is_sent_once \
+    'past.and_then(|it| it.pieces.clone())' 'None'
+file=core/src/early.rs plant exporter-trusts-pieces-that-it-has-missed each_span_of_a_held_trace_is_sent_once \
+    'self.from <= first' 'true'
+file=assembler/src/table/early.rs plant mark-has-no-span a_marked_trace_has_one_span_sent_again \
+    'self.resent != Some(hash)' 'true'
+file=table/src/row.rs plant growing-trace-gets-no-piece a_trace_that_keeps_growing_is_sent_in_pieces \
+    'window.has_come(since.plus(GROWING_MILLIS))' 'false'
+file=table/src/row.rs plant only-snapshots-are-pieces a_trace_that_is_held_already_gets_a_piece \
+    'self.gets_a_piece(window, findings)' 'false'
+file=assembler/src/table/examining.rs plant piece-repeats-the-sampled-trace a_piece_leaves_out_what_a_sampled \
+    'is_early_piece && !has_unsent_spans' 'false'
+file=assembler/src/table/examining.rs plant release-changes-the-tenant all_of_a_trace_goes_to_the_tenant \
+    'pieces.tenant.clone()' 'self.tenant(spans, kept, is_large).await?'

@@ -129,7 +129,7 @@ query:
     tlsSecret: ""
 
 # Each is the arguments of one `etg export`, such as
-#   jaeger: [otlp, --to, "https://jaeger:4317", --class, error]
+#   jaeger: [otlp, --to, "https://jaeger:4317", --class, error, --early]
 #   payments: [otlp, --to, "https://tempo:4317", --where, 'resource.attributes["team"] == "payments"', --tenant-header, X-Scope-OrgID]
 # Retention keeps what an exporter has not sent. So after you remove one, run `etg status --forget NAME`.
 exporters: {}

@@ -35,6 +35,12 @@ pub struct TraceNotes {
     /// records of the error trace have this note too.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub exported_in: Option<WindowId>,
+    /// It is a snapshot that exporters with `--early` send.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_early_piece: bool,
+    /// If it has had such pieces before: the window of the first. The part marks the spans that they had.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_piece_in: Option<WindowId>,
     /// What exporters do with it. A late record has this note and those below it.
     #[serde(skip_serializing_if = "Export::is_plain")]
     pub export: Export,

@@ -115,6 +115,11 @@ pub struct Settings {
     /// The resource attribute that names a trace's [tenant](crate::Tenant). Without one, all traces have the tenant `none`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub tenant_attribute: Option<String>,
+    /// Whether held traces get [early pieces](crate::TraceNotes::is_early_piece), which spare a backend's users every wait beyond the
+    /// reach. It is off because those store each span's hash, and a growing trace again and again. An exporter with `--early`
+    /// turns it on. See `journal/sending-early.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub exports_early: bool,
 }
 
 impl Settings {
@@ -129,6 +134,7 @@ impl Settings {
             senders: SenderModel::default(),
             analysis: Analysis::default(),
             tenant_attribute: None,
+            exports_early: false,
         }
     }
 

@@ -89,6 +89,7 @@ store: s3://bucket/prefix
 settings: {tenant-attribute: team}
 exporters:
   errors: [otlp, --to, "https://a", --class, error]
+  early: [otlp, --to, "https://c", --early]
   payments: [otlp, --to, "https://b", --where, 'resource.attributes["team"] == "pay, $x"', --tenant-header, X-Scope-OrgID]
 "#,
     );
@@ -98,6 +99,7 @@ exporters:
         serde_json::from_str(line.unwrap()).unwrap()
     };
     assert_eq!(arguments("errors")[4..], ["--class", "error", "--shares-max=8", "--heartbeat=2s"]);
+    assert_eq!(arguments("early")[4..], ["--early", "--shares-max=8", "--heartbeat=2s"]);
     let condition = r#"resource.attributes["team"] == "pay, $x""#;
     assert_eq!(
         arguments("payments")[4..],

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use etg_core::WindowId;
-use etg_store::{Store, StoreError};
+use etg_store::{Section, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::trace::ExportedTrace;
@@ -25,10 +25,10 @@ impl Count {
         Ok(Self { traces, late_records })
     }
 
-    /// Counts a piece of a trace, or of a late record, if it is the last.
+    /// Counts a piece of a trace, or of a late record, if it is the last. A snapshot is no output.
     pub fn add(&mut self, piece: &ExportedTrace) {
         let count = if piece.section.is_late() { &mut self.late_records } else { &mut self.traces };
-        *count += u64::from(piece.is_last);
+        *count += u64::from(piece.is_last && piece.section != Section::Arriving);
     }
 
     /// Applies `combine` to the numbers of each kind.

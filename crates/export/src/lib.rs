@@ -11,6 +11,7 @@
 //! They send error traces and sampled traces, as each one's notes say (`etg_core::Export`): not at all, or with a
 //! threshold in its spans (`trace_state`). Of a sampled trace that fails later, only the new spans are sent then.
 //! A [`Selection`] narrows that to one class, or to the traces that meet a condition (`routing`).
+//! It can also have the spans of held traces sent before their release ([`early`]).
 //!
 //! Both retry for as long as the store or the target is unavailable, and return once the streams
 //! have ended and everything is sent. Their memory is bounded, however large a trace is.
@@ -21,6 +22,7 @@
 mod claim;
 mod content;
 mod count;
+pub mod early;
 mod health;
 pub mod kafka;
 mod large_contexts;

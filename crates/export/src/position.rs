@@ -1,6 +1,6 @@
 //! Where an export resumes, and how much of the output lies before that.
 
-use etg_core::WindowId;
+use etg_core::{SentEarly, WindowId};
 use etg_store::{Checkpoint, History, Manifest, Next, Output, Store, StoreError};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,8 @@ pub struct Position {
     pub passed: Option<Count>,
     #[serde(default)]
     pub sampled: SampledFrom,
+    #[serde(default, skip_serializing_if = "SentEarly::is_none")]
+    pub early: SentEarly,
     /// All shares together have at least so many traces and late records before the checkpoint.
     #[serde(default)]
     pub output_before_min: u64,
@@ -38,8 +40,8 @@ impl Position {
         let first = store.sampled_low_watermark().await?.window.max(window);
         let sampled = SampledFrom { expected: first, sent: first };
         let (history, output_before_min) = (History::new(manifest), passed.map_or(0, Count::sum));
-        let (loss, selection) = Default::default();
-        Ok(Self { checkpoint, history, passed, sampled, output_before_min, loss, selection })
+        let (early, loss, selection) = Default::default();
+        Ok(Self { checkpoint, history, passed, sampled, early, output_before_min, loss, selection })
     }
 
     /// The same position with the output before it counted, as far as the store can still tell. Fails with
@@ -49,7 +51,11 @@ impl Position {
         if self.selection.is_some_and(|it| it != router.selection.hash()) {
             // The backend may lack the earlier sampled traces, and then needs all their spans if they fail.
             self.sampled.sent = self.sampled.sent.max(self.checkpoint.window.next());
+            self.early.miss_before(self.checkpoint.window.next());
         }
+        let Checkpoint { window, shard, spans } = self.checkpoint;
+        let first_unread = if (shard, spans) == (0, 0) { window } else { window.next() };
+        self.early = self.early.switched(router.selection.is_early, first_unread);
         retry_while_unavailable(async || store.check_history(&self.history).await).await?;
         if self.passed.is_some() || !source.is_whole() {
             return Ok(Self { passed: source.own(self.passed), ..self });
@@ -71,8 +77,8 @@ impl Position {
         let mut count = Count::before(store, window).await?;
         let from = Checkpoint { window, ..Checkpoint::default() };
         let output = Output::from_part(store.clone(), window, 0);
-        let mut reader =
-            Reader::new(source, output, (from, self.history, self.sampled), BATCH_BYTES);
+        let from = (from, self.history, self.sampled, self.early);
+        let mut reader = Reader::new(source, output, from, BATCH_BYTES);
         while let Next::Page(piece) = reader.next().await?
             && piece.end() <= self.checkpoint
         {

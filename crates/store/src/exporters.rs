@@ -9,10 +9,11 @@
 //! | `N.checkpoint` | The exporter's [`CheckpointLog`] |
 //! | `share-X/N.checkpoint` | The log of each [`Share`], if its work is divided. One that has none yet begins at its parent's. The oldest pin of all counts |
 //! | `routed/` | The traces that an exporter with a condition has [chosen](Store::add_routed) |
+//! | `early` | It sends traces before they are released, so the settings must [provide for that](etg_core::Settings::exports_early) |
 //! | `released` | An operator lets retention pass it, until it has caught up |
 //! | `retired` | The same, until it is started again |
 //!
-//! Both marks keep the checkpoints, so an exporter that comes back repeats nothing, and can count what it has missed.
+//! The last two keep the checkpoints, so an exporter that comes back repeats nothing, and can count what it has missed.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -30,6 +31,7 @@ use crate::{Checkpoint, CheckpointLog, History, Share, Store, StoreError, Stored
 const KAFKA_PREFIX: &str = "kafka_";
 /// The checkpoints of shares that have all caught up are fewer windows apart than this.
 const SHARES_APART_MAX: u64 = 60;
+const EARLY: &str = "early";
 const RELEASED: &str = "released";
 const RETIRED: &str = "retired";
 
@@ -121,6 +123,33 @@ impl Store {
             }
         }
         Ok(expected)
+    }
+
+    /// Those of the [expected exporters](Self::expected_exporters) that send traces before they are released.
+    pub async fn early_exporters(&self) -> Result<Vec<ExporterName>, StoreError> {
+        let mut early = Vec::new();
+        for exporter in self.expected_exporters().await? {
+            if self.is_visible(&exporter.folder().join(EARLY)).await? {
+                early.push(exporter);
+            }
+        }
+        Ok(early)
+    }
+
+    /// Records whether `exporter` sends traces before they are released. Returns whether it did so far.
+    pub async fn set_early(
+        &self,
+        exporter: &ExporterName,
+        is_early: bool,
+    ) -> Result<bool, StoreError> {
+        let mark = exporter.folder().join(EARLY);
+        let was_early = self.is_visible(&mark).await?;
+        match (was_early, is_early) {
+            (false, true) => _ = self.create(&mark, &Envelope::of_json(&())).await?,
+            (true, false) => self.delete(&mark).await?,
+            _ => {}
+        }
+        Ok(was_early)
     }
 
     /// The pins of the registered exporters that are neither released nor retired, oldest first.

@@ -111,6 +111,7 @@ impl Store {
             header = Header { counts: of_sampled(header.counts), doubts: Vec::new(), ..header };
             header.pages[..Section::Arriving as usize].fill(Vec::new());
             header.repeated.clear();
+            header.sent_early.clear();
         }
         if !has_header || !has_shared || !has_sampled {
             let had_any = |it: PartSummary| !of_sampled(it.output).is_empty();

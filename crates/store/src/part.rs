@@ -76,6 +76,15 @@ impl Section {
     }
 }
 
+/// Why an exporter may have sent a span already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeat {
+    /// It was in a sampled trace [that was exported](TraceNotes::exported_in).
+    OfSampledTrace,
+    /// It was in an [early piece](TraceNotes::first_piece_in).
+    OfEarlyPiece,
+}
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Header {
     /// The checksum of the plan that the part was made from.
@@ -95,6 +104,9 @@ pub(crate) struct Header {
     /// As [`PageHeader::repeated`], for that page.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repeated: Vec<Range<u64>>,
+    /// As [`PageHeader::sent_early`], for that page.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sent_early: Vec<Range<u64>>,
     /// Only a repair reads these.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub lookback_marks: Option<LookbackMarks>,
@@ -193,6 +205,9 @@ pub(crate) struct PageHeader {
     /// The spans that a [superseded](TraceNotes::exported_in) trace had too, by their numbers in the page, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repeated: Vec<Range<u64>>,
+    /// The same for the spans that an [early piece](TraceNotes::first_piece_in) has had.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sent_early: Vec<Range<u64>>,
     /// Set in the pages of records that are written last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<SpareDigest>,
@@ -330,6 +345,7 @@ pub(crate) struct PartReader {
     pub part_doubts: Doubts,
     pub counts: OutputCounts,
     pub loss: Loss,
+    pub is_placeholder: bool,
     /// Its sampled traces were wanted, and retention has deleted them.
     pub has_sampled_expired: bool,
 }
@@ -388,7 +404,7 @@ impl PartReader {
             pages.extend((section == Section::Traces).then_some((section, None)));
         }
         let (shared, shared_frames) = read_shared(store, (plan.window, shard), &header).await?;
-        let Header { counts, part_doubts, loss, format, .. } = header;
+        let Header { counts, part_doubts, loss, format, is_placeholder, .. } = header;
         let (ahead, pages_read, page_header) = Default::default();
         Ok(Some(Self {
             name,
@@ -406,6 +422,7 @@ impl PartReader {
             part_doubts,
             counts,
             loss,
+            is_placeholder,
             has_sampled_expired,
         }))
     }

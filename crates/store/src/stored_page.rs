@@ -14,7 +14,7 @@ use crate::envelope::Envelope;
 use crate::page_map::{Frames, SHARED_START};
 use crate::page_notes::PageNotes;
 use crate::part::{PageHeader, PartReader};
-use crate::{PageMap, Section, StoreError, StoredPlan};
+use crate::{PageMap, Repeat, Section, StoreError, StoredPlan};
 
 impl Section {
     /// The least number that a [`Checkpoint`](crate::Checkpoint) gives its first span. The spans of sampled traces are
@@ -84,6 +84,11 @@ impl OpenPart {
     /// Its plan, its shard, and what it has in all its sections.
     pub fn outline(&self) -> (&Arc<StoredPlan>, u32, &etg_core::OutputCounts) {
         (&self.common.plan, self.common.shard, &self.reader.counts)
+    }
+
+    /// Whether it stands in for a part that was given up. It may then lack snapshots, even if it lacks no trace.
+    pub fn is_placeholder(&self) -> bool {
+        self.reader.is_placeholder
     }
 
     /// Makes the first page the next again.
@@ -248,9 +253,12 @@ impl StoredPage {
         self.notes.of_trace(id)
     }
 
-    /// Whether its span with this `number` was also in a sampled trace [that was exported](TraceNotes::exported_in).
-    pub fn is_repeated(&self, number: u64) -> bool {
-        let ranges = &self.header.repeated;
+    /// Whether its span with this `number` is marked as this `kind` of repeat.
+    pub fn is_repeated(&self, number: u64, kind: Repeat) -> bool {
+        let ranges = match kind {
+            Repeat::OfSampledTrace => &self.header.repeated,
+            Repeat::OfEarlyPiece => &self.header.sent_early,
+        };
         ranges
             .get(ranges.partition_point(|it| it.end <= number))
             .is_some_and(|it| it.start <= number)

@@ -12,6 +12,7 @@ use etg_span::{Shard, TraceId, TraceKey};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::early::Pieces;
 use crate::routing::Routing;
 
 /// The indexes of a shard.
@@ -214,6 +215,8 @@ enum Event {
     Weighed { evidence: Vec<u8> },
     /// Where its late records go, unless the record of its release says all. This goes with each release and renewal. Since version 15.
     Routed(Routing),
+    /// Its snapshot in this window is an early piece. Since version 15.
+    SentEarly(Pieces),
 }
 
 /// Which rate limits have left a trace out.
@@ -338,6 +341,11 @@ impl Record {
         Self::new(id, window, Event::Shown { spans })
     }
 
+    /// That snapshot is this early `piece`.
+    pub fn sent_early(id: TraceId, window: WindowId, piece: Pieces) -> Self {
+        Self::new(id, window, Event::SentEarly(piece))
+    }
+
     /// The spans that the trace was released with, if they are few and that was in one of `windows`.
     pub fn hashes(self, windows: &Range<WindowId>) -> impl Iterator<Item = EntryHash> + use<> {
         let hashes = match self.event {
@@ -388,6 +396,9 @@ pub struct Past {
     /// The evidence with which it was last [weighed](Record::weighed), and that window. Rows do not store that either.
     #[serde(skip)]
     pub weighed: Option<Box<(WindowId, Vec<u8>)>>,
+    /// Its early pieces, unless it is released. Rows do not store those here.
+    #[serde(skip)]
+    pub pieces: Option<Box<Pieces>>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -404,7 +415,8 @@ impl Past {
         let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
         let weighed = self.weighed.as_deref().map(|it| size_of_val(it) + it.1.len());
         let others = self.refusal.as_deref().map(size_of_val).into_iter().chain(weighed);
-        lacks.chain(others).sum::<usize>() + self.routing.tenant.heap_bytes()
+        let pieces = self.pieces.as_deref().map(Pieces::boxed_bytes);
+        lacks.chain(others).chain(pieces).sum::<usize>() + self.routing.tenant.heap_bytes()
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -438,6 +450,7 @@ impl Past {
                 self.active_in = self.active_in.max(window);
                 self.released_in = self.released_in.max(has_all_of);
                 self.routing.output_in = self.routing.output_in.max(window);
+                self.pieces = None;
             }
             Event::Renewed { released_in } => {
                 self.active_in = self.active_in.max(window);
@@ -462,6 +475,8 @@ impl Past {
             Event::Refused(refusal) => {
                 self.refusal = self.refusal.take().max(Some(Box::new((record.window, refusal))))
             }
+            Event::SentEarly(_) if self.active_in.is_some() => {}
+            Event::SentEarly(piece) => piece.join(&mut self.pieces),
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
     }

@@ -104,7 +104,7 @@ impl SelectionFlags {
         let condition = condition
             .transpose()
             .map_err(|problem| anyhow!("--where cannot be read: {problem}"))?;
-        Ok(Selection { classes, condition: condition.map(Into::into) })
+        Ok(Selection { classes, condition: condition.map(Into::into), is_early: false })
     }
 }
 
@@ -176,6 +176,11 @@ pub struct OtlpArgs {
     to: String,
     #[command(flatten)]
     selection: SelectionFlags,
+    // Users of the backend then never wait for a hold or for another's sender. It is off because they can see a trace before
+    // it is whole. Turn it on for a backend that merges spans by trace ID. See journal/sending-early.md.
+    /// Send an error trace's spans before it is released, and later only the rest. The backend must merge spans by trace ID
+    #[arg(long, conflicts_with = "conditions")]
+    early: bool,
     /// Send each request with the traces of one tenant, and name that tenant in this header, such as X-Scope-OrgID
     #[arg(long, value_name = "NAME", value_parser = otlp::tenant_header_name)]
     tenant_header: Option<otlp::HeaderName>,
@@ -365,7 +370,9 @@ impl OtlpArgs {
             }
             (given, _) => given.unwrap_or(TIMEOUT_DEFAULT),
         };
-        let selection = self.selection.selection()?;
+        let mut selection = self.selection.selection()?;
+        // A sampled trace has no snapshots.
+        selection.is_early = self.early && selection.classes != Classes::Sampled;
         Ok(otlp::Settings {
             name: self
                 .name

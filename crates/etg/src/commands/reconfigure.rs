@@ -153,6 +153,7 @@ async fn request(
             bounds::check_log_drains(&settings)?;
         }
         rules::check(&settings.error_rules, &current.error_rules, manifest.input)?;
+        let settings = etg_export::early::fitted(settings, store).await?;
         let (is_same, has_ended) = (settings == *current, store.has_ended().await?);
         if !is_same {
             history.log.iter().try_for_each(|earlier| settings.check_can_follow(earlier))?;

@@ -100,7 +100,16 @@ impl BoundsFlags {
 
 /// The value of each of the `settings`.
 pub fn values_of(settings: &Settings) -> Result<Values> {
-    let Settings { bounds, error_rules, hold, senders, analysis, tenant_attribute } = settings;
+    // No flag of the store sets `exports_early`.
+    let Settings {
+        bounds,
+        error_rules,
+        hold,
+        senders,
+        analysis,
+        tenant_attribute,
+        exports_early: _,
+    } = settings;
     let mut values = Values::default();
     values.set(Setting::Reach, bounds.reach);
     values.set(Setting::Lookback, bounds.lookback);
@@ -180,6 +189,7 @@ pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settin
         senders: senders::join(&values)?,
         analysis: Analysis { policies, span_metrics, export_limit },
         tenant_attribute,
+        exports_early: current.exports_early,
         ..Settings::new(Bounds { reach, lookback }, values.read(Setting::ErrorRule)?)
     })
 }

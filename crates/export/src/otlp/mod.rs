@@ -59,7 +59,7 @@ use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
 use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
-use crate::{ExportError, Health, Selection};
+use crate::{ExportError, Health, Selection, early};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
@@ -145,8 +145,12 @@ pub async fn run(
     health: &Health,
 ) -> Result<Losses, ExportError> {
     settings.check()?;
+    if settings.selection.is_early {
+        early::check(store, manifest).await?;
+    }
     retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
     let shares = (claim(store, manifest, &settings).await?, settings.shares);
+    early::declare(store, manifest, &shares.0.name, settings.selection.is_early).await?;
     let losses = Arc::<Mutex<Losses>>::default();
     let (noted, name) = (losses.clone(), shares.0.name.clone());
     // An acceptance shows that the address is right for the whole process, whichever shares it runs later.

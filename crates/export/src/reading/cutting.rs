@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use etg_core::{Export, TraceNotes};
+use etg_core::{Export, SentEarly, TraceNotes};
 use etg_otlp::Encoder;
 use etg_policy::Threshold;
 use etg_span::TraceId;
-use etg_store::{Checkpoint, Element, PageContexts, StoreError, StoredPage};
+use etg_store::{Checkpoint, Element, PageContexts, Repeat, Section, StoreError, StoredPage};
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::Source;
@@ -45,7 +45,7 @@ enum Stop {
 pub fn start(
     source: &Source,
     page: StoredPage,
-    courses: Courses,
+    (courses, early): (Courses, SentEarly),
     piece_bytes: usize,
 ) -> Receiver<Chunk> {
     let (chunks, receiver) = mpsc::channel(page.content_bytes() as usize / CHUNK_BYTES + 1);
@@ -56,6 +56,7 @@ pub fn start(
             source: &source,
             page: &page,
             courses,
+            early,
             piece_bytes,
             chunks,
             state: State::default(),
@@ -71,6 +72,7 @@ struct Cutter<'a> {
     source: &'a Source,
     page: &'a StoredPage,
     courses: Courses,
+    early: SentEarly,
     piece_bytes: usize,
     encoder: Arc<Encoder>,
     chunks: Sender<Chunk>,
@@ -84,6 +86,8 @@ struct Trace {
     /// Set if it is in the share, and is exported.
     threshold: Option<Threshold>,
     course: Course,
+    /// The export has sent all its earlier pieces.
+    has_had_pieces: bool,
 }
 
 #[derive(Default)]
@@ -143,16 +147,20 @@ impl Cutter<'_> {
         match trace.threshold {
             None => {}
             // A trace that is left out still becomes a piece, so that the checkpoint moves past it.
-            Some(_) if trace.course == Course::LeftOut => self.state.writer.leave_out(),
-            Some(_)
-                if trace.course == Course::Continued && self.page.is_repeated(self.state.spans) =>
-            {
+            Some(_) if trace.course == Course::LeftOut || self.was_sent(trace) => {
                 self.state.writer.leave_out();
             }
             Some(_) => self.push(trace, span, numbers, contexts)?,
         }
         self.state.spans += 1;
         Ok(())
+    }
+
+    /// Whether the export has sent the next span before.
+    fn was_sent(&self, Trace { course, has_had_pieces, .. }: Trace) -> bool {
+        let is_repeated = |kind| self.page.is_repeated(self.state.spans, kind);
+        course == Course::Continued && is_repeated(Repeat::OfSampledTrace)
+            || has_had_pieces && is_repeated(Repeat::OfEarlyPiece)
     }
 
     fn push(
@@ -199,12 +207,18 @@ impl Cutter<'_> {
             }
             _ => None,
         };
-        Ok(Trace { id, threshold, course: self.courses.of(id, self.page.section, notes) })
+        let (section, window) = (self.page.section, self.page.plan().window);
+        let course = match section {
+            Section::Arriving if !self.early.sends(notes, window) => Course::LeftOut,
+            _ => self.courses.of(id, section, notes),
+        };
+        let has_had_pieces = self.early.has_had_pieces(notes, window);
+        Ok(Trace { id, threshold, course, has_had_pieces })
     }
 
     fn end_piece(
         &mut self,
-        Trace { id, course, threshold }: Trace,
+        Trace { id, course, threshold, .. }: Trace,
         is_last: bool,
     ) -> Result<(), Stop> {
         let (page, state) = (self.page, &mut self.state);

@@ -58,11 +58,11 @@ impl Follower {
     pub async fn new(source: Source, from: Position, sizes: Sizes, health: ShareHealth) -> Self {
         source.router.chosen.resume_at(from.checkpoint.window).await;
         health.set_position(&from);
-        let Position { checkpoint, history, passed, sampled, output_before_min, loss, .. } = from;
+        let Position { checkpoint, history, passed, sampled, early, loss, .. } = from;
         let output = Output::from_part(source.store.clone(), checkpoint.window, checkpoint.shard);
         let mut reader =
-            Reader::new(&source, output, (checkpoint, history, sampled), sizes.piece_bytes);
-        reader.output_before_min = output_before_min;
+            Reader::new(&source, output, (checkpoint, history, sampled, early), sizes.piece_bytes);
+        reader.output_before_min = from.output_before_min;
         Self { source, sizes, passed, loss, reader, health, is_caught_up: false }
     }
 
@@ -97,11 +97,19 @@ impl Follower {
                 break (end, false);
             }
         };
-        let Reader { history, sampled, output_before_min, .. } = self.reader;
+        let Reader { history, sampled, early, output_before_min, .. } = self.reader;
         let Self { passed, loss, .. } = *self;
         let selection = Some(self.source.router.selection.hash());
-        let position =
-            Position { checkpoint, history, passed, sampled, output_before_min, loss, selection };
+        let position = Position {
+            checkpoint,
+            history,
+            passed,
+            sampled,
+            early,
+            output_before_min,
+            loss,
+            selection,
+        };
         self.health.set_position(&position);
         Ok(Batch {
             traces,
@@ -153,6 +161,7 @@ impl Follower {
                 self.reader.sampled.sent = self.reader.sampled.sent.max(low_watermark);
             }
         }
+        self.reader.early.miss_before(low_watermark);
         self.passed = self.source.own(expired);
         router.chosen.resume_at(low_watermark).await;
         self.reader.output_before_min = expired.map_or(self.reader.output_before_min, Count::sum);
@@ -172,7 +181,7 @@ impl Follower {
 /// since. Returns the traces, and where the range goes on if it does.
 pub async fn read_again(
     source: &Source,
-    (range, Position { history, sampled, .. }): (Range<Checkpoint>, Position),
+    (range, Position { history, sampled, early, .. }): (Range<Checkpoint>, Position),
     sizes: Sizes,
 ) -> Result<(Vec<ExportedTrace>, Option<Checkpoint>), StoreError> {
     let Checkpoint { window, shard, .. } = range.start;
@@ -180,7 +189,7 @@ pub async fn read_again(
     let open = if is_one_part { Output::of_part } else { Output::from_part };
     let output = open(source.store.clone(), window, shard);
     let mut reader =
-        Reader::new(source, output, (range.start, history, sampled), sizes.piece_bytes);
+        Reader::new(source, output, (range.start, history, sampled, early), sizes.piece_bytes);
     let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
     loop {
         let next = retry_while_unavailable(async || match reader.next().await? {

@@ -37,6 +37,8 @@ pub struct Selection {
     pub classes: Classes,
     /// Some span of each trace must meet this.
     pub condition: Option<Arc<SpanCondition>>,
+    /// Whether to send the spans of held traces before those are released. That changes only when spans are sent, and not which.
+    pub is_early: bool,
 }
 
 /// What an exporter does with a trace or a late record.
@@ -70,9 +72,14 @@ impl Selection {
         if self.is_everything() { 0 } else { hash as u32 }
     }
 
-    /// The sections that must be read. Error traces may continue sampled ones.
-    pub(crate) fn sections(&self) -> Sections {
-        if self.classes == Classes::Error { Sections::All } else { Sections::Output }
+    /// The sections that must be read, `with_pieces` or not. Error traces may continue sampled ones.
+    pub(crate) fn sections(&self, with_pieces: bool) -> Sections {
+        match (self.classes, with_pieces) {
+            (Classes::Error, false) => Sections::All,
+            (Classes::Error, true) => Sections::WithArriving,
+            (_, false) => Sections::Output,
+            (_, true) => Sections::Everything,
+        }
     }
 
     /// `sampled_from` is as [`SampledFrom::sent`](crate::count::SampledFrom::sent).
@@ -86,12 +93,11 @@ impl Selection {
             [Classes::Sampled, Classes::Error].map(|other| self.classes != other);
         let has_had_sampled = has_sampled && notes.exported_in >= Some(sampled_from) && was_chosen;
         let is_sent = match section {
-            Section::Traces if has_had_sampled => return Course::Continued,
-            Section::Traces => has_errors && is_met,
+            Section::Traces | Section::Arriving if has_had_sampled => return Course::Continued,
+            Section::Traces | Section::Arriving => has_errors && is_met,
             Section::Late => has_errors && was_chosen || has_had_sampled,
             Section::Sampled => has_sampled && is_met,
             Section::SampledLate => has_sampled && was_chosen,
-            Section::Arriving => false,
         };
         if is_sent { Course::Sent } else { Course::LeftOut }
     }
@@ -167,10 +173,7 @@ impl Router {
                 && (section.is_late() || matches!(notes.export, Export::Sent(_)))
             {
                 courses.insert((section.is_late(), id), course);
-                keys.insert(key(
-                    id.key(secret),
-                    matches!(section, Section::Traces | Section::Late),
-                ));
+                keys.insert(key(id.key(secret), !section.is_sampled()));
             }
         }
         self.chosen.add(part.outline().0.window, keys).await;

@@ -4,6 +4,7 @@ mod any_world;
 mod by_lines;
 mod by_time;
 mod cost;
+mod early;
 mod held;
 mod held_output;
 mod labels;

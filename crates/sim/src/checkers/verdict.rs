@@ -29,6 +29,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         any_world::check_rest(scenario, record),
         cost::check(scenario, record),
         super::sampled::check(scenario, record),
+        super::early::check(scenario, record),
         super::tenants::check(scenario, record),
         super::span_metrics::check(scenario, record),
     ])

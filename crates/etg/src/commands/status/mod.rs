@@ -80,10 +80,11 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result<()> {
     if let Some(name) = args.forget {
-        let (store, _) = args.cluster.store.open().await?;
+        let (store, manifest) = args.cluster.store.open().await?;
         let exporter = store.exporters().await?.into_iter().find(|it| it.to_string() == name);
         if let Some(exporter) = &exporter {
             store.retire(exporter).await?;
+            etg_export::early::align(&store, &manifest).await?;
         }
         let had_report = store.forget_reader(&name).await?;
         ensure!(had_report || exporter.is_some(), "no exporter or index is called {name}");

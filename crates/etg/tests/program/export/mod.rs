@@ -2,6 +2,7 @@
 
 mod answers;
 mod copies;
+mod early;
 mod failing;
 mod forwarding;
 mod kafka;

@@ -161,7 +161,7 @@ fn assert_late_only_by_the_outage(input: &[Record], output: Vec<Record>, outage:
 }
 
 /// Without repeats, which an exporter that was killed may have caused.
-fn spans_in_jaeger(jaeger: &Jaeger, id: &str) -> Option<Vec<String>> {
+pub fn spans_in_jaeger(jaeger: &Jaeger, id: &str) -> Option<Vec<String>> {
     let url = format!("http://127.0.0.1:{}/api/traces/{id}?raw=true", jaeger.query_port);
     let answer = reqwest::blocking::get(url).ok()?.bytes().ok()?;
     let answer: serde_json::Value = serde_json::from_slice(&answer).ok()?;

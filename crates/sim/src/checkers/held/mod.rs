@@ -60,6 +60,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         ("output_is_counted", output_is_counted),
         ("wait_is_bounded", wait_is_bounded),
         ("open_ends_are_shown_promptly", open_ends_are_shown_promptly),
+        ("early_pieces_are_prompt", early_pieces_are_prompt),
     ];
     judge(checkers, &evidence).map_err(|Violation { checkers, detail }| {
         let SdkTraffic { hold, undecodable, changes, .. } = evidence.traffic;
@@ -105,6 +106,27 @@ fn output_is_counted(evidence: &Evidence) -> Result<(), String> {
 /// This covers traces that fall due on silent streams, and shows that copies do not prolong a hold.
 fn wait_is_bounded(evidence: &Evidence) -> Result<(), String> {
     evidence.each(|history| evidence.delay(history) <= evidence.delay_max())
+}
+
+/// With `--early`, each span of a trace is offered as promptly as traces are output, once a reach has passed without a further one.
+/// While the trace keeps growing, that may take up to 10 s longer.
+fn early_pieces_are_prompt(evidence: &Evidence) -> Result<(), String> {
+    let is_early = evidence.scenario.layout.exports_early_from == Some(0);
+    let Some(delay_max) = evidence.delay_max().filter(|_| is_early) else { return Ok(()) };
+    evidence.each_intact(|history, trace, error| {
+        let is_prompt = |(span, at): (usize, Duration)| {
+            let (from, wait) = (at.max(error), evidence.most.reach + delay_max);
+            let has_grown = history.entries().any(|(_, it)| from < it && it <= from + wait);
+            let due =
+                from + wait + if has_grown { Duration::from_secs(10) } else { Duration::ZERO };
+            let offers = history.snapshots.iter().filter(|it| it.is_early_piece).chain([trace]);
+            let offered = offers.filter(|it| it.spans.contains(&span)).map(|it| it.read_at).min();
+            offered.is_none_or(|it| it <= due)
+        };
+        !evidence.always_holds(history)
+            || !evidence.is_plain(history, error, trace.read_at)
+            || history.entries().all(is_prompt)
+    })
 }
 
 /// A trace that has an open end when its reach has passed is shown as promptly as others are output.

@@ -223,13 +223,14 @@ pub fn late_records_follow_their_trace(evidence: &Evidence) -> Result<(), String
     })
 }
 
-/// Each snapshot adds to the one before it, and the trace has all of the last.
+/// Each snapshot adds to the one before it, and the trace has all of the last. An early piece need only add to the last piece.
 pub fn snapshots_precede_their_trace(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, error| {
         let (before, after): (Vec<_>, Vec<_>) =
             history.snapshots.iter().partition(|it| it.output_bytes < trace.output_bytes);
         let includes = |a: &Entry, b: &Entry| b.spans.iter().all(|span| a.spans.contains(span));
-        before.windows(2).all(|it| includes(it[1], it[0]) && !includes(it[0], it[1]))
+        let adds = |a: &Entry, b: &Entry| !includes(b, a) || a.is_early_piece && !b.is_early_piece;
+        before.windows(2).all(|it| includes(it[1], it[0]) && adds(it[1], it[0]))
             && before.last().is_none_or(|last| includes(trace, last))
             && (after.is_empty() || evidence.may_be_forgotten(history, trace, error))
     })

@@ -1,0 +1,178 @@
+//! `etg export otlp --early`, as a backend sees it.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::SeqCst;
+
+use etg_harness::{Jaeger, Signal};
+use etg_otlp::proto::trace::v1::span::SpanKind;
+
+use super::otlp::export;
+use super::pipeline::spans_in_jaeger;
+use super::receiver::{Answer, Receiver};
+use super::*;
+use crate::harness::{Process, Sender};
+use crate::hold::{FLAGS, callee, exception, send, span, timeout};
+
+const TRACES: std::ops::Range<u128> = 1..41;
+
+/// For each trace that the backend has, the numbers of its spans as they came.
+fn numbers(receiver: &Receiver) -> Vec<String> {
+    let digits = |ids: &Vec<String>| ids.iter().map(|it| it.trim_start_matches('0')).collect();
+    receiver.taken().values().map(digits).collect()
+}
+
+#[track_caller]
+fn assert_numbers(receiver: &Receiver, expected: &str) {
+    assert_eq!(numbers(receiver), vec![expected; TRACES.count()]);
+}
+
+#[track_caller]
+fn await_numbers(exporter: &mut Process, receiver: &Receiver, expected: &str) {
+    exporter.runs_until(expected, || {
+        let numbers = numbers(receiver);
+        numbers.len() == TRACES.count() && numbers.iter().all(|it| it.len() >= expected.len())
+    });
+    assert_numbers(receiver, expected);
+}
+
+fn further(trace: u128) -> etg_otlp::proto::trace::v1::Span {
+    span(trace, 4, 1, SpanKind::Internal)
+}
+
+/// The exporter starts when the traces are held already. Its second copy takes a share over, and then all.
+#[test]
+fn each_span_is_sent_once_and_before_its_trace_is_released() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    send(&world, 0, &Vec::from_iter(TRACES.flat_map(|it| timeout(it, "bank"))));
+    world.await_status("held traces", |it| it["counts"]["arriving"] == TRACES.count());
+    let mut first = export(&world, &receiver, "grpc", "--early --shares 4");
+    await_numbers(&mut first, &receiver, "12");
+
+    let mut second = export(&world, &receiver, "grpc", "--early --shares 4");
+    send(&world, 0, &Vec::from_iter(TRACES.map(further)));
+    await_numbers(&mut second, &receiver, "124");
+    assert_eq!(world.cat(), b"");
+
+    first.signal(Signal::TERM);
+    first.exits();
+    send(&world, 0, &Vec::from_iter(TRACES.map(callee)));
+    await_numbers(&mut second, &receiver, "1243");
+    world.end_streams();
+    second.succeeds();
+    assert_numbers(&receiver, "1243");
+    assert_eq!(hold::cat(&world, "").0.len(), TRACES.count());
+}
+
+#[test]
+fn a_mark_comes_with_one_span_again_and_an_exporter_without_the_flag_gets_whole_traces() {
+    let world = World::new(1);
+    let [early, plain] = [(); 2].map(|()| Receiver::start(|_, _| Answer::Accept));
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let mut exporters =
+        [export(&world, &early, "grpc", "--early"), export(&world, &plain, "http", "")];
+    send(&world, 0, &Vec::from_iter(TRACES.flat_map(|it| timeout(it, "bank"))));
+    await_numbers(&mut exporters[0], &early, "12");
+    let marks = |receiver: &Receiver| {
+        let resources = receiver.calls().into_iter().flat_map(|it| it.request.resource_spans);
+        let marked = resources.filter(|it| format!("{:?}", it.resource).contains("hold_expired"));
+        marked.flat_map(|it| it.scope_spans).map(|it| it.spans.len()).sum::<usize>()
+    };
+    assert_eq!((marks(&early), plain.calls().len()), (0, 0));
+    world.end_streams();
+    exporters.iter_mut().for_each(|it| _ = it.succeeds());
+    assert_numbers(&early, "122");
+    assert_numbers(&plain, "12");
+    assert_eq!([marks(&early), marks(&plain)], [TRACES.count(), 2 * TRACES.count()]);
+}
+
+/// The backend refuses the pieces until the rest has been read, and the exporter is killed and loses the flag meanwhile.
+#[test]
+fn pieces_that_were_refused_are_sent_although_the_rest_has_left_their_spans_out() {
+    let is_mended = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let accepts = is_mended.clone();
+    let receiver = Receiver::start(move |_, _| match accepts.load(SeqCst) {
+        true => Answer::Accept,
+        false => Answer::Invalid,
+    });
+    let has_seen = |count| {
+        span_ids(receiver.calls().into_iter().map(|it| it.request))
+            .values()
+            .any(|ids| BTreeSet::from_iter(ids).len() == count)
+    };
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let mut exporter = export(&world, &receiver, "grpc", "--early");
+    send(&world, 0, &timeout(1, "bank"));
+    exporter.runs_until("the piece", || has_seen(2));
+    send(&world, 0, &[callee(1)]);
+    exporter.runs_until("the rest", || has_seen(3));
+    linger(3);
+    exporter.signal(Signal::KILL);
+    is_mended.store(true, SeqCst);
+    let mut exporter = export(&world, &receiver, "grpc", "");
+    exporter.runs_until("all spans", || {
+        numbers(&receiver).first().is_some_and(|it| BTreeSet::from_iter(it.chars()).len() == 3)
+    });
+    assert!(exporter.stderr().contains("turns early pieces of held traces off"));
+}
+
+#[test]
+fn it_excludes_a_condition_a_limit_and_a_drop_policy() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let drop =
+        "{name: none, type: drop, drop: {drop_sub_policy: [{name: all, type: always_sample}]}}";
+    let config = format!("policies: [{drop}]");
+    fs::write(world.path("drop.yaml"), config).unwrap();
+    let reconfigure = |flags: &str| world.etg(&format!("reconfigure --store store {flags}"));
+    let early = |flags: &str| export(&world, &receiver, "grpc", &format!("--early {flags}"));
+    let _up = world.up_live(FLAGS);
+    assert!(early("--where name==\"a\"").fails().contains("cannot be used with"));
+
+    let mut exporter = early("");
+    send(&world, 0, &[exception(1)]);
+    exporter.runs_until("a trace", || !receiver.calls().is_empty());
+    let conflicts = [("--export-limit 100", "--export-limit"), ("--policies drop.yaml", "`drop`")];
+    for (flags, named) in conflicts {
+        let refusal = reconfigure(flags).fails();
+        assert!(refusal.contains(named) && refusal.contains("otlp-grpc has --early"), "{refusal}");
+    }
+    reconfigure("--hold 2m").succeeds();
+
+    exporter.signal(Signal::KILL);
+    exporter.exits();
+    world.etg("status --store store --forget otlp-grpc").succeeds();
+    for (flags, named) in conflicts.into_iter().rev() {
+        reconfigure(flags).succeeds();
+        let refusal = early("").fails();
+        assert!(refusal.contains("--early cannot be used") && refusal.contains(named), "{refusal}");
+    }
+}
+
+#[test]
+fn jaeger_gets_held_traces_through_a_killed_receiver_and_a_killed_exporter() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let jaeger = Jaeger::start(&world.path("logs")).unwrap();
+    let _up = world.up_receiving(&sender, "--run-dir run --reach-time 1s --hold 1h");
+    let to = format!("--to http://127.0.0.1:{}", jaeger.grpc_port);
+    let start = || world.etg(&format!("export otlp --store store {to} --early --shares 2"));
+    let have = |spans: usize| {
+        let ids = |trace| spans_in_jaeger(&jaeger, &format!("{trace:032x}"));
+        TRACES.map(ids).all(|it| it.is_some_and(|it| it.len() == spans))
+    };
+    let mut exporters = [start(), start()];
+    sender.send(&Vec::from_iter(TRACES.flat_map(|it| timeout(it, "bank"))));
+    exporters[0].runs_until("the first pieces", || have(2));
+
+    world.nodes().iter().find(|it| it.role == "receiver").unwrap().kill();
+    sender.send(&Vec::from_iter(TRACES.map(further)));
+    exporters[0].signal(Signal::KILL);
+    exporters[1].runs_until("the second pieces", || have(3));
+    assert_eq!(world.cat(), b"");
+
+    exporters[1].signal(Signal::KILL);
+    sender.send(&Vec::from_iter(TRACES.map(callee)));
+    let mut exporter = start();
+    exporter.runs_until("whole traces", || have(4));
+    exporter.runs_until("their release", || hold::cat(&world, "").0.len() == TRACES.count());
+}

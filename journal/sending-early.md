@@ -1,0 +1,48 @@
+# Sending held traces early
+
+**Problem.** One moment did two jobs: the release decided both that a trace is whole and when its user gets it. A span that nothing announces can be at any sender, so every safe rule makes all traces wait for the slowest.
+With a killed receiver, traces were whole on the page after 7 s and in the output after 25 s. Backends merge spans by trace ID, so their users need not wait for the release.
+
+## Who remembers which spans were sent
+
+The page's snapshots already have a held trace's spans. The hard part is to send each once. All of these were weighed on paper, and only the last was built.
+
+| Option | Judgement |
+|---|---|
+| The exporter keeps the hashes of the spans that it has sent | It needs no change of the table. But two minutes at 2M spans/s with a fifth failing are 46M spans, and every handover of a share would forget them. A retry reads the store again, and must find the same spans |
+| The exporter reads the last snapshot again at the release | One window releases traces whose snapshots lie in hundreds of parts |
+| The table records how far each stream had come at a snapshot, with a digest to check that | It is smaller for large traces. But a span's place changes when a copy comes, and spans that are taken from a sampled trace have none |
+| **The table records the hashes of each piece's new spans, and marks those spans in later output** | Chosen. It takes 8 bytes a span. The exporter's whole state is a range of windows in its checkpoint, so handovers and retries need nothing new |
+
+A span is left out only if the export has passed the trace's first piece. All that lies before a checkpoint was accepted, or is kept to be sent again. After a part that was given up, or a skip by retention, the range begins anew, and such traces are sent whole.
+An exporter that loses the flag still sends the pieces in its backlog, since it has left their spans out of what followed.
+
+## How the table knows
+
+It must cost nothing when unused, so the table must know whether any exporter wants pieces.
+
+| Option | Judgement |
+|---|---|
+| Always make them | Each held trace's record would double, and a growing trace be stored every 10 s |
+| The leader looks for a mark among the exporters | Every cluster would pay for that polling, and nothing would order it against `etg reconfigure` |
+| **The exporter appends a revision of the settings** | Chosen. A revision has all rows examined, so traces that are held already get a piece. Of two conflicting writers one is refused. The price is that this exporter writes outside `exports/` |
+
+A limit or a `drop` policy can still meet a trace that has had a piece, if the exporter was forgotten in between. Such a trace is exported all the same.
+
+## Which snapshots are pieces
+
+Only that of a quiet trace, or of one that has grown for 10 s. A small cluster also shows growing traces on the page as soon as they fail, and sending those would divide traces that are whole two seconds later.
+
+**Wrong guesses.** At first a piece was due with any span that came 10 s after the last piece. The callee of each timeout then had its trace pulled ahead and stored once more, six seconds before the release. Now a trace must also have been growing for a reach.
+And large traces got pieces of their owned blocks only, as their snapshots do. The simulation showed that a span could then wait two reaches and the 10 s.
+
+**The tenant** of a trace is that of its first error by start time, which may come after the first piece. Sending the trace whole to the new tenant would repeat spans and show them to two teams, so the first piece settles it.
+
+## Tests
+
+The simulation plays exporters on every run that has pieces: one that starts late, and ones that get or lose the flag (`sim/src/checkers/early.rs`). Five twists give random scenarios pieces, and seven bugs are planted.
+`export::early` has real processes, among them Jaeger with a killed receiver and killed exporters.
+
+## Through a long wait
+
+Traces that wait for senders have a budget (`planner/src/waiting.rs`): for each assembler of 512 MB, 126,000 rows and 1 GB of spans. Beyond that no block is pulled, so no piece is made until the wait is over.
