@@ -88,11 +88,12 @@ impl Tally {
     }
 }
 
-/// In how many groups to send a request again that has stalled while later ones were accepted. That is more likely a replica's
-/// fault than a trace's, and each group may meet that replica again. So they are the fewest from which one more round
-/// would single a bad trace out.
-pub fn groups_if_overtaken(request: &Request<'_>) -> usize {
-    request.parts.len().div_ceil(REQUESTS_MAX).min(REQUESTS_MAX)
+/// In how many groups to send a request again that has stalled while later ones were accepted. If that `is_frequent`, it is more
+/// likely a replica's fault than a trace's, and each group may meet that replica again. They are then the fewest from which one
+/// more round would single a bad trace out.
+pub fn groups_if_overtaken(request: &Request<'_>, is_frequent: bool) -> usize {
+    let traces_each = if is_frequent { REQUESTS_MAX } else { 1 };
+    request.parts.len().div_ceil(traces_each).min(REQUESTS_MAX)
 }
 
 pub struct Delivery {
@@ -145,9 +146,13 @@ impl Delivery {
         Self {
             client: self.client.with_own_pause(),
             leader_pause: self.client.pause.clone(),
-            requests: Semaphore::new(REQUESTS_MAX).into(),
-            ..self.twin()
+            ..self.limited_to(REQUESTS_MAX)
         }
+    }
+
+    /// A [twin](Self::twin), but with a limit of its own on `requests`.
+    pub fn limited_to(&self, requests: usize) -> Self {
+        Self { requests: Semaphore::new(requests).into(), ..self.twin() }
     }
 
     /// A delivery that shares this one's pauses and its limit on requests.

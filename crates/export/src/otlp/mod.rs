@@ -304,7 +304,8 @@ impl Exporter<'_> {
                 self.progress.spans_read += request.span_count();
                 let mut requests = self.delivery.divide(&request, attempts);
                 if is_overtaken && set_aside::fits(&request) {
-                    self.set_overtaken_aside(&mut requests, groups_if_overtaken(&request)).await;
+                    let groups = groups_if_overtaken(&request, self.set_aside.is_busy());
+                    self.set_overtaken_aside(&mut requests, groups).await;
                 }
                 if !requests.is_empty() {
                     let tally = self.deliver(&request, requests, Origin::New).await?;

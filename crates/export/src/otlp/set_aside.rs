@@ -7,6 +7,9 @@
 //! whenever it sees them, delays no others. Nor does an object whose request hangs delay the other objects: they are
 //! sent beside it.
 //!
+//! A request that hangs may occupy one of the backend's workers. So once an object has hung again by itself, it is a *suspect*,
+//! and all suspects together have only two requests in flight. One that has only met a dead replica passes at its next attempt.
+//!
 //! The exporter goes through an object in *laps*, each of which may take several attempts. When spans are accepted,
 //! the object is replaced by one without them. A crash in between only repeats some spans.
 //!
@@ -38,6 +41,10 @@ const OBJECT_BYTES: usize = 4 << 20;
 /// A further object waits while so many are being sent, or while those have [`OBJECT_BYTES`] together. The latter bounds the
 /// memory, and the load on a backend that stalls because it is slow.
 const OBJECTS_AT_ONCE: usize = 16;
+/// As many [suspects](Entry::is_suspect) may be sent at once.
+const SUSPECTS_AT_ONCE: usize = 2;
+/// With more objects than this that are no suspects, requests hang often: see [`Queue::is_busy`].
+const RARE_OBJECTS_MAX: usize = 1;
 /// What another process sets aside is found within this time.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -72,6 +79,8 @@ struct Entry {
     due: Option<Instant>,
     /// In how many groups to send it. If its spans have stalled a request, it may waste a timeout to send them together.
     groups: usize,
+    /// Its last attempt has stalled, and nothing of it was accepted.
+    is_suspect: bool,
 }
 
 /// All that one share of an export has set aside.
@@ -122,12 +131,18 @@ impl Queue {
             tried: 0,
             due: None,
             groups: 1,
+            is_suspect: false,
         }));
         Ok(())
     }
 
     pub fn spans(&self) -> u64 {
         self.entries.borrow().iter().map(|entry| entry.object.spans).sum()
+    }
+
+    /// Whether several objects are waiting that have not been found to hang the backend, as while one of its replicas is dead.
+    pub fn is_busy(&self) -> bool {
+        self.entries.borrow().iter().filter(|it| !it.is_suspect).count() > RARE_OBJECTS_MAX
     }
 
     pub fn make_all_due(&self) {
@@ -152,7 +167,7 @@ impl Queue {
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, groups }),
+                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, groups, is_suspect: false }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -201,7 +216,12 @@ impl Queue {
         is_over: &Cell<bool>,
     ) -> Result<(), ExportError> {
         let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
-        let mut idle = Vec::from_iter((0..OBJECTS_AT_ONCE).map(|_| delivery.twin()));
+        let twins = |of: &Delivery, count| Vec::from_iter((0..count).map(|_| of.twin()));
+        // The deliveries for other objects, and those for suspects.
+        let mut idle = [
+            twins(&delivery, OBJECTS_AT_ONCE),
+            twins(&delivery.limited_to(SUSPECTS_AT_ONCE), SUSPECTS_AT_ONCE),
+        ];
         let mut attempts = FuturesUnordered::new();
         while !(is_over.get() && attempts.is_empty()) {
             let now = Instant::now();
@@ -211,21 +231,22 @@ impl Queue {
             }
             if !is_over.get()
                 && rests_until <= now
-                && !idle.is_empty()
-                && let Some(entry) = self.take_due(now)
+                && let Some(entry) =
+                    self.take_due(now, |it| !idle[usize::from(it.is_suspect)].is_empty())
             {
-                let mut delivery = idle.pop().expect("one is idle");
+                let kind = usize::from(entry.is_suspect);
+                let mut delivery = idle[kind].pop().expect("one is idle");
                 attempts.push(async move {
-                    (self.send(entry, &mut delivery, job).await, delivery, now)
+                    (self.send(entry, &mut delivery, job).await, (kind, delivery), now)
                 });
             }
             tokio::select! {
-                Some((tally, delivery, began)) = attempts.next() => {
+                Some((tally, (kind, delivery), began)) = attempts.next() => {
                     let tally = tally?;
                     // A stall has been a rest already, and says nothing about the other objects.
                     let rest = delivery.rest_after_retry(&tally, began).filter(|_| !tally.has_stalled);
                     rests_until = rests_until.max(Instant::now() + rest.unwrap_or_default());
-                    idle.push(delivery);
+                    idle[kind].push(delivery);
                 }
                 () = sleep(POLL_INTERVAL) => {}
             }
@@ -240,7 +261,7 @@ impl Queue {
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Option<Tally>, ExportError> {
-        let Some(entry) = self.take_due(now) else { return Ok(None) };
+        let Some(entry) = self.take_due(now, |_| true) else { return Ok(None) };
         self.send(entry, delivery, job).await.map(Some)
     }
 
@@ -259,7 +280,7 @@ impl Queue {
 
     async fn attempt(
         &self,
-        Entry { object, failures, tried, groups, .. }: Entry,
+        Entry { object, failures, tried, groups, is_suspect, .. }: Entry,
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Tally, ExportError> {
@@ -291,7 +312,8 @@ impl Queue {
         let [mut kept, untried] = split(&traces, tried).map(Vec::from_iter);
         let (mut tally, mut unsent) = (Tally::default(), Vec::new());
         for request in untried {
-            let origin = Origin::SetAside(failures);
+            // Repeated failures have a trace halved. If those stall, that takes minutes, so it is left until the object is a suspect.
+            let origin = Origin::SetAside(if groups > 1 && !is_suspect { 1 } else { failures });
             let leftover;
             (tally, leftover) = match groups {
                 1 => delivery.deliver(delivery.divide(&request, Vec::new()), origin).await?,
@@ -316,20 +338,21 @@ impl Queue {
         }
         let due = is_lap_over.then(|| Instant::now() + backoff(failures, RETRY_BACKOFF_MAX));
         let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
+        let (groups, is_suspect) = (tally.next_groups(), tally.has_stalled && tally.accepted == 0);
         for object in objects {
-            self.put(Entry { object, failures, tried, due, groups: tally.next_groups() });
+            self.put(Entry { object, failures, tried, due, groups, is_suspect });
         }
         Ok(tally)
     }
 
-    /// Marks an object that is due at `now` as being sent, if there is room for one. Those that have failed least go first,
+    /// Marks an object that is due at `now` as being sent, if one `may_go` and there is room. Those that have failed least go first,
     /// and of those the newest.
-    fn take_due(&self, now: Instant) -> Option<Entry> {
+    fn take_due(&self, now: Instant, may_go: impl Fn(&Entry) -> bool) -> Option<Entry> {
         let (entries, mut sending) = (self.entries.borrow(), self.sending.borrow_mut());
         if sending.values().sum::<usize>() >= OBJECT_BYTES {
             return None;
         }
-        let is_due = |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object);
+        let is_due = |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object) && may_go(it);
         let entry = entries.iter().rev().filter(is_due).min_by_key(|it| it.failures)?;
         sending.insert(entry.object.clone(), OBJECT_BYTES);
         Some(entry.clone())
