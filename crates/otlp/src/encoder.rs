@@ -153,12 +153,18 @@ impl Encoder {
         if self.format == Format::Lines {
             return item.into();
         }
-        let strict = self
-            .as_protobuf(StoredSpan::item(item))
-            .and_then(|parts| to_line::decode_shown(&parts));
-        let lenient = || self.decoded_span(item).map(|(resource, _, span)| (resource, span));
-        let Some((resource, span)) = strict.or_else(lenient) else { return Cow::default() };
-        to_line::line(&resource, &span, self.is_error(item), is_reversible).into_bytes().into()
+        let Some(Item { context, span, facts }) = Item::parse(self.format, item, Some(&self.rules))
+        else {
+            return Cow::default();
+        };
+        let style = to_line::Style { is_error: facts.is_error, is_reversible };
+        let parts = self.as_protobuf(StoredSpan { context: Some(context), bytes: span });
+        let lenient = || {
+            let (resource, _, span) = self.decoded_span(item)?;
+            Some(to_line::of_decoded(&resource, &span, style))
+        };
+        let line = parts.and_then(|it| to_line::of_encoded(&it, style)).or_else(lenient);
+        line.unwrap_or_default().into()
     }
 
     /// Whether this item is an error span, by its status or by the store's rules.
