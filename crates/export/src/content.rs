@@ -1,12 +1,16 @@
 //! The spans of traces that are on their way out.
 //!
-//! Many traces share one buffer, and spans share their resources and scopes until they are encoded. So neither a trace nor a
-//! span takes an allocation, which would be freed by another thread, under the lock of the process's one heap.
+//! Many traces share one buffer, and spans share their resources and scopes until they are encoded. So no trace, span or usual
+//! resource takes an allocation, which would be freed by another thread, under the lock of a heap.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use etg_otlp::StoredSpan;
+
+/// A larger context is not copied into each buffer, and counts only once in the size of a request.
+pub const LARGE_CONTEXT_BYTES: usize = 4 << 10;
 
 /// The places in a buffer of the fields of the request, the resource and the scope around an OTLP span.
 pub type Context = [u32; 3];
@@ -15,7 +19,24 @@ pub type Context = [u32; 3];
 struct Buffer {
     bytes: Vec<u8>,
     spans: Vec<Span>,
-    fields: Vec<Arc<[u8]>>,
+    fields: Vec<Fields>,
+}
+
+/// Those of a request, a resource or a scope.
+enum Fields {
+    /// Where they are in [`Buffer::bytes`].
+    Small(Range<usize>),
+    Large(Arc<[u8]>),
+}
+
+impl Buffer {
+    #[inline]
+    fn fields(&self, place: u32) -> &[u8] {
+        match &self.fields[place as usize] {
+            Fields::Small(range) => &self.bytes[range.clone()],
+            Fields::Large(bytes) => bytes,
+        }
+    }
 }
 
 struct Span {
@@ -36,6 +57,7 @@ pub struct Content {
     /// How many spans the output has here, with those that are left out.
     stored: u64,
     whole_bytes: usize,
+    has_large_context: bool,
 }
 
 /// Fills one buffer with the contents of several traces. They can be read once it is finished.
@@ -52,20 +74,33 @@ impl ContentWriter {
         self.buffer.bytes.reserve_exact(bytes.saturating_sub(self.buffer.bytes.len()));
     }
 
-    /// Returns the place of these `fields`, for a [`Context`].
-    pub fn add_fields(&mut self, fields: Arc<[u8]>) -> u32 {
+    /// Copies these `fields`, and returns their place for a [`Context`].
+    pub fn add_fields(&mut self, fields: &[u8]) -> u32 {
+        let start = self.buffer.bytes.len();
+        self.buffer.bytes.extend_from_slice(fields);
+        self.add(Fields::Small(start..start + fields.len()))
+    }
+
+    /// As [`Self::add_fields`], without a copy.
+    pub fn add_large_fields(&mut self, fields: Arc<[u8]>) -> u32 {
+        self.add(Fields::Large(fields))
+    }
+
+    fn add(&mut self, fields: Fields) -> u32 {
         self.buffer.fields.push(fields);
         self.buffer.fields.len() as u32 - 1
     }
 
     /// About the size of a span as an item of its own.
     pub fn whole_bytes(&self, span: &[u8], context: Option<Context>) -> usize {
-        let fields = context.iter().flatten().map(|&it| self.buffer.fields[it as usize].len());
+        let fields = context.iter().flatten().map(|&it| self.buffer.fields(it).len());
         span.len() + fields.sum::<usize>()
     }
 
     pub fn push(&mut self, span: &[u8], context: Option<Context>) {
-        self.content.whole_bytes += self.whole_bytes(span, context);
+        let whole_bytes = self.whole_bytes(span, context);
+        self.content.whole_bytes += whole_bytes;
+        self.content.has_large_context |= whole_bytes - span.len() > LARGE_CONTEXT_BYTES;
         let Self { buffer: Buffer { bytes, spans, .. }, content } = self;
         spans.push(Span {
             range: bytes.len()..bytes.len() + span.len(),
@@ -87,7 +122,13 @@ impl ContentWriter {
         let (buffer, end) = (self.content.buffer.clone(), self.content.spans.end);
         std::mem::replace(
             &mut self.content,
-            Content { buffer, spans: end..end, stored: 0, whole_bytes: 0 },
+            Content {
+                buffer,
+                spans: end..end,
+                stored: 0,
+                whole_bytes: 0,
+                has_large_context: false,
+            },
         )
     }
 
@@ -103,13 +144,17 @@ impl Content {
         let (mut writer, mut before) = (ContentWriter::default(), 0);
         writer.reserve(parts.iter().flat_map(|it| it.list()).map(|it| it.range.len()).sum());
         for part in parts {
-            let Buffer { bytes, fields, .. } = part.buffer();
+            let (buffer, mut places) = (part.buffer(), BTreeMap::new());
             for span in part.list().iter().filter(|it| before + it.place >= skipped) {
-                let context = span
-                    .context
-                    .map(|it| it.map(|it| writer.add_fields(fields[it as usize].clone())));
+                let mut carry_over = |place: u32| {
+                    *places.entry(place).or_insert_with(|| match &buffer.fields[place as usize] {
+                        Fields::Small(_) => writer.add_fields(buffer.fields(place)),
+                        Fields::Large(bytes) => writer.add_large_fields(bytes.clone()),
+                    })
+                };
+                let context = span.context.map(|it| it.map(&mut carry_over));
                 writer.content.stored = before + span.place - skipped;
-                writer.push(&bytes[span.range.clone()], context);
+                writer.push(&buffer.bytes[span.range.clone()], context);
             }
             before += part.stored;
         }
@@ -146,13 +191,17 @@ impl Content {
         self.whole_bytes
     }
 
+    /// False only if no span has a context of over [`LARGE_CONTEXT_BYTES`].
+    pub fn has_large_context(&self) -> bool {
+        self.has_large_context
+    }
+
     pub fn get(&self, spans: Range<usize>) -> impl Iterator<Item = StoredSpan<'_>> {
-        let Buffer { bytes, fields, .. } = self.buffer();
+        let buffer = self.buffer();
         self.list()[spans].iter().map(|Span { range, context, .. }| StoredSpan {
-            context: context.map(|[a, b, c]| {
-                [&*fields[a as usize], &*fields[b as usize], &*fields[c as usize]]
-            }),
-            bytes: &bytes[range.clone()],
+            context: context
+                .map(|[a, b, c]| [buffer.fields(a), buffer.fields(b), buffer.fields(c)]),
+            bytes: &buffer.bytes[range.clone()],
         })
     }
 

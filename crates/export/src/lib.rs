@@ -21,11 +21,11 @@
 
 mod claim;
 mod content;
+mod contexts;
 mod count;
 pub mod early;
 mod health;
 pub mod kafka;
-mod large_contexts;
 mod loss;
 pub mod otlp;
 mod position;

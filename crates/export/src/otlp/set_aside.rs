@@ -167,7 +167,14 @@ impl Queue {
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.put(Entry { object, failures: 1, tried: 0, due, groups, is_suspect: false }),
+                Ok(()) => self.put(Entry {
+                    object,
+                    failures: 1,
+                    tried: 0,
+                    due,
+                    groups,
+                    is_suspect: false,
+                }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -352,7 +359,8 @@ impl Queue {
         if sending.values().sum::<usize>() >= OBJECT_BYTES {
             return None;
         }
-        let is_due = |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object) && may_go(it);
+        let is_due =
+            |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object) && may_go(it);
         let entry = entries.iter().rev().filter(is_due).min_by_key(|it| it.failures)?;
         sending.insert(entry.object.clone(), OBJECT_BYTES);
         Some(entry.clone())
@@ -367,7 +375,7 @@ impl Queue {
 }
 
 /// Whether `request` may be set aside as it is. Each span is copied with its resource, so many traces that
-/// [share a large one](crate::large_contexts) must be split further first.
+/// [share a large one](crate::contexts) must be split further first.
 pub fn fits(request: &Request<'_>) -> bool {
     request.parts.len() == 1 || request.whole_bytes() <= 4 * OBJECT_BYTES
 }

@@ -10,14 +10,14 @@ use etg_store::{Checkpoint, Element, PageContexts, Repeat, Section, StoreError, 
 use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::Source;
-use crate::content::{ContentWriter, Context};
+use crate::content::{ContentWriter, Context, LARGE_CONTEXT_BYTES};
 use crate::routing::{Course, Courses};
 use crate::trace::{ExportedTrace, trace_id};
 use crate::trace_state;
 
 /// Traces are passed on once they take this much memory.
 const CHUNK_BYTES: usize = 1 << 20;
-/// Beyond this, the contexts that were read are forgotten. A page can name any number of large ones.
+/// Beyond this, the large contexts that were read are forgotten. A page can name any number of them.
 const CONTEXTS_BYTES_MAX: usize = 4 << 20;
 
 /// What a page has next.
@@ -111,7 +111,8 @@ struct State {
 
 /// The fields of a request, a resource or a scope.
 struct Fields {
-    bytes: Arc<[u8]>,
+    /// Their bytes, if those are many.
+    large: Option<Arc<[u8]>>,
     /// The last chunk that has them, and their place in that.
     chunk: u32,
     place: u32,
@@ -262,19 +263,25 @@ impl State {
 
     /// Where the writer has the fields that have this `number` in the `page`.
     fn place(&mut self, number: u32, page: &PageContexts) -> Result<u32, StoreError> {
-        let bytes = match self.fields.get(number as usize).and_then(Option::as_ref) {
+        let (place, large) = match self.fields.get(number as usize).and_then(Option::as_ref) {
             Some(known) if known.chunk == self.chunks_passed => return Ok(known.place),
-            Some(known) => known.bytes.clone(),
-            None => {
-                let bytes = Arc::<[u8]>::from(page.fields(number)?);
-                self.fields_bytes += bytes.len();
+            Some(Fields { large: Some(bytes), .. }) => {
+                (self.writer.add_large_fields(bytes.clone()), Some(bytes.clone()))
+            }
+            _ => {
+                let bytes = page.fields(number)?;
                 self.chunk_bytes += bytes.len();
-                bytes
+                if bytes.len() > LARGE_CONTEXT_BYTES {
+                    self.fields_bytes += bytes.len();
+                    let bytes = Arc::<[u8]>::from(bytes);
+                    (self.writer.add_large_fields(bytes.clone()), Some(bytes))
+                } else {
+                    (self.writer.add_fields(&bytes), None)
+                }
             }
         };
-        let place = self.writer.add_fields(bytes.clone());
         self.fields.resize_with(self.fields.len().max(number as usize + 1), || None);
-        self.fields[number as usize] = Some(Fields { bytes, chunk: self.chunks_passed, place });
+        self.fields[number as usize] = Some(Fields { large, chunk: self.chunks_passed, place });
         Ok(place)
     }
 }

@@ -9,9 +9,9 @@ use tokio::time::sleep;
 
 use super::reader::Reader;
 use super::{Sizes, Source};
+use crate::contexts::SharedSize;
 use crate::count::Count;
 use crate::health::ShareHealth;
-use crate::large_contexts::SharedSize;
 use crate::loss::Loss;
 use crate::position::{Position, count_expired};
 use crate::trace::ExportedTrace;
@@ -74,7 +74,7 @@ impl Follower {
             self.skip_if_expired(waited).await?;
         }
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
-        let mut contexts = SharedSize::default();
+        let (mut contexts, mut last_end) = (SharedSize::default(), Checkpoint::default());
         let (checkpoint, is_last) = loop {
             let next = retry_while_unavailable(async || self.reader.next().await).await;
             let (expired, lost) = std::mem::take(&mut self.reader.expired);
@@ -89,11 +89,18 @@ impl Follower {
                 self.is_caught_up = true;
                 break (self.reader.awaited(), matches!(next, Next::End));
             };
-            let end = trace.end();
-            bytes += self.sizes.added_by(&trace, &mut contexts);
+            let (end, added_bytes) = (trace.end(), self.sizes.added_by(&trace, &mut contexts));
+            if bytes >= self.sizes.batch_bytes && bytes + added_bytes > self.sizes.piece_bytes {
+                self.reader.put_back(trace);
+                break (last_end, false);
+            }
+            (bytes, last_end) = (bytes + added_bytes, end);
             self.passed.iter_mut().for_each(|it| it.add(&trace));
             traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
-            if bytes >= self.sizes.batch_bytes || started.elapsed() > BATCH_TIME {
+            // A huge resource does not fill a batch by itself, or it would be sent again for each of its traces.
+            if bytes >= self.sizes.batch_bytes + contexts.largest_bytes
+                || started.elapsed() > BATCH_TIME
+            {
                 break (end, false);
             }
         };

@@ -24,8 +24,8 @@ use tokio::sync::Semaphore;
 pub use self::batches::{Batches, Ready};
 pub use self::follower::{Batch, read_again};
 pub use self::reader::Reader;
+use crate::contexts::SharedSize;
 use crate::count::Count;
-use crate::large_contexts::SharedSize;
 use crate::routing::Router;
 use crate::trace::{ExportedTrace, kafka_partition};
 use crate::unavailable::retry_while_unavailable;
@@ -108,9 +108,9 @@ impl Source {
 pub struct Sizes {
     /// A larger trace comes in pieces.
     pub piece_bytes: usize,
-    /// A batch is closed once it has this much.
+    /// A batch is closed once it has this much. Beside a large context, it may grow to `piece_bytes`.
     pub batch_bytes: usize,
-    /// Whether a batch becomes one request, and so counts each [large context](crate::large_contexts) only once.
+    /// Whether a batch becomes one request, and so counts each [large context](crate::contexts) only once.
     pub shares_contexts: bool,
 }
 
