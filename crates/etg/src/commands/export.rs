@@ -20,7 +20,7 @@ use crate::reader_reports::Reporting;
 use crate::{allocator, log, terminal};
 
 /// While the process is well below this size, it keeps the buffers that it frees. Fresh pages would take much of its time.
-const REUSED_MEMORY_BYTES: u64 = 256 << 20;
+const REUSED_MEMORY_BYTES: u64 = 384 << 20;
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// Stands for a timeout of 0 in the environment, which means none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(86_400);
