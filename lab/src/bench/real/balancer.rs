@@ -19,10 +19,13 @@ impl Balancer {
         Self { zones: zones.min(addresses.len()), addresses, is_dropped, moved: 0.into() }
     }
 
-    /// The server for a new connection of `sender`. It is in the sender's zone while that has one.
-    pub fn choose(&self, sender: usize) -> usize {
+    /// The server for a new connection of `sender`. It is in the sender's zone while that has one, and so many `places`
+    /// after the sender's own.
+    pub fn choose(&self, sender: usize, places: usize) -> usize {
         let in_zone = || (sender % self.zones..self.addresses.len()).step_by(self.zones);
-        let own = in_zone().nth(sender / self.zones % in_zone().len()).expect("no zone is empty");
+        let own = in_zone()
+            .nth((sender / self.zones + places) % in_zone().len())
+            .expect("no zone is empty");
         let is_up = |server: &usize| !self.is_dropped(*server);
         if is_up(&own) {
             return own;
@@ -57,7 +60,8 @@ mod tests {
     #[test]
     fn senders_stay_in_their_zone_until_it_has_no_server() {
         let balancer = Balancer::new(vec![String::new(); 6], 3);
-        let of_first_zone = || [0, 3, 6, 9].map(|sender| balancer.choose(sender));
+        let of_first_zone = || [0, 3, 6, 9].map(|sender| balancer.choose(sender, 0));
+        assert_eq!([1, 2].map(|places| balancer.choose(0, places)), [3, 0]);
         assert_eq!(of_first_zone(), [0, 3, 0, 3]);
         balancer.drop_server(0);
         assert_eq!(of_first_zone(), [3; 4]);

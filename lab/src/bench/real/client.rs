@@ -1,5 +1,6 @@
 //! One sender's connections, and its attempts to deliver a request.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -88,6 +89,8 @@ pub struct Client {
     /// Each with the number of its server. One for gRPC stays here while it is in use, as calls share it.
     idle: tokio::sync::Mutex<Vec<(usize, Connection)>>,
     in_flight: Semaphore,
+    /// How many connections it has opened.
+    opened: AtomicUsize,
     common: Arc<Common>,
 }
 
@@ -100,7 +103,7 @@ enum Retry {
 impl Client {
     pub fn new(number: usize, habits: Habits, common: Arc<Common>) -> Self {
         let in_flight = Semaphore::new(habits.in_flight_max);
-        Self { number, habits, idle: Default::default(), in_flight, common }
+        Self { number, habits, idle: Default::default(), in_flight, opened: 0.into(), common }
     }
 
     /// Returns once the request has been accepted.
@@ -181,7 +184,9 @@ impl Client {
         let (server, connection) = match found {
             Some(found) => found,
             None => {
-                let server = balancer.choose(self.number);
+                let opened = self.opened.fetch_add(1, Ordering::Relaxed);
+                let server =
+                    balancer.choose(self.number, if self.habits.moves_on { opened } else { 0 });
                 self.common.count(|tally| tally.connections += 1);
                 (
                     server,

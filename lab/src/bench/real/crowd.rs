@@ -17,6 +17,8 @@ const SDKS_MAX: u64 = 8_000;
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Habits {
     pub uses_grpc: bool,
+    /// Whether the balancer takes each of its connections to the next receiver.
+    pub moves_on: bool,
     pub in_flight_max: usize,
     /// Of one attempt.
     pub timeout: Duration,
@@ -31,6 +33,7 @@ pub struct Habits {
 impl Habits {
     const COLLECTOR: Self = Self {
         uses_grpc: true,
+        moves_on: false,
         in_flight_max: 10,
         timeout: Duration::from_secs(5),
         backoff_first: Duration::from_secs(5),
@@ -51,6 +54,7 @@ impl Habits {
     pub const fn pool(connections: usize) -> Self {
         Self {
             uses_grpc: false,
+            moves_on: false,
             in_flight_max: connections,
             timeout: Duration::MAX,
             backoff_first: Duration::from_millis(250),

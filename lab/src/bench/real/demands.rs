@@ -70,6 +70,8 @@ pub enum Fault {
     ZoneLoss,
     /// The busiest collector and the busiest assembler get a fifth of the time.
     SlowMachine,
+    /// The busiest receiver gets a twentieth of the time.
+    SlowReceiver,
 }
 
 /// The node that is lost.

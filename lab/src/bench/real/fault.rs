@@ -12,7 +12,7 @@ use super::balancer::Balancer;
 use super::demands::{FAILOVER, Fault, Victim, ZONES};
 use super::usage::Watched;
 
-/// A slow machine's nodes run for one of these, and then stand still for four.
+/// Slow nodes run for one of these, and then stand still for several.
 const SLICE: Duration = Duration::from_millis(20);
 /// The balancer acts this much before the failover is over, as it is only told once in each tick.
 const FAILOVER_MARGIN: Duration = Duration::from_millis(500);
@@ -69,7 +69,15 @@ impl Victims<'_> {
                 ];
                 let description =
                     format!("collector {} and assembler {} slow", nodes[0].id, nodes[1].id);
-                (Vec::new(), description, Some(slow_down(here(&nodes))))
+                (Vec::new(), description, Some(slow_down(here(&nodes), 5)))
+            }
+            Fault::SlowReceiver => {
+                let node = self.find(Victim::Busiest(RECEIVER))?;
+                (
+                    Vec::new(),
+                    format!("receiver {} slow", node.id),
+                    Some(slow_down(here(&[node]), 20)),
+                )
             }
         };
         let signal = if silently || fault == Fault::ZoneLoss { Signal::STOP } else { Signal::KILL };
@@ -114,12 +122,13 @@ impl Drop for Struck {
     }
 }
 
-fn slow_down(nodes: Vec<Node>) -> mpsc::Sender<()> {
+/// Makes `nodes` so many `times` slower, until the result is dropped.
+fn slow_down(nodes: Vec<Node>, times: u32) -> mpsc::Sender<()> {
     let (slowing, end) = mpsc::channel();
     thread::spawn(move || {
         while end.recv_timeout(SLICE) == Err(RecvTimeoutError::Timeout) {
             nodes.iter().for_each(|node| node.signal(Signal::STOP));
-            thread::sleep(4 * SLICE);
+            thread::sleep((times - 1) * SLICE);
             nodes.iter().for_each(|node| node.signal(Signal::CONT));
         }
     });

@@ -1,5 +1,6 @@
 //! The flags that only the `real-*` and `target-*` scenarios take.
 
+use std::num::NonZeroUsize;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -63,6 +64,12 @@ pub struct TargetFlags {
     /// The share of instances that send through Collectors, from 0 to 1 [default: 0.8]
     #[arg(long, value_name = "SHARE")]
     pub batched: Option<f64>,
+    /// A sender's next connection goes to the next receiver of its zone, and not to the same one again
+    #[arg(long)]
+    pub round_robin: bool,
+    /// Let each sender have so many times the requests in flight that it has by default
+    #[arg(long, value_name = "N")]
+    pub times_in_flight: Option<NonZeroUsize>,
     /// A further argument for each node of a role, as in collector=--memory=2GB. In it, {id}, {zone} and {port} become
     /// the node's number, its zone's, and a free port. May be repeated
     #[arg(long = "flag", value_name = "ROLE=ARG", value_parser = role_and_argument)]

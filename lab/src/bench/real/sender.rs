@@ -19,6 +19,7 @@ use super::balancer::Balancer;
 use super::client::{Client, Common, Opening, Tally};
 use super::crowd::{Crowd, Habits};
 use super::demands::ZONES;
+use super::flags::TargetFlags;
 use super::tape::Tape;
 use super::walk;
 use super::wire::{Packing, Request};
@@ -46,7 +47,7 @@ impl Sender {
     pub fn start(
         tape: Tape,
         packing: Packing,
-        crowd: Option<&Crowd>,
+        (crowd, flags): (Option<&Crowd>, &TargetFlags),
         addresses: Vec<String>,
         opening: Opening,
     ) -> Result<Self> {
@@ -56,7 +57,15 @@ impl Sender {
         let habits = match (packing, crowd) {
             (Packing::KafkaRecord, _) => vec![Habits::pool(KAFKA_CONNECTIONS_MAX); servers],
             (_, None) => vec![Habits::pool(HTTP_CONNECTIONS_MAX / servers); servers],
-            (_, Some(crowd)) => crowd.habits().collect(),
+            (_, Some(crowd)) => {
+                let times = flags.times_in_flight.map_or(1, usize::from);
+                let adjust = |it: Habits| Habits {
+                    moves_on: flags.round_robin,
+                    in_flight_max: times * it.in_flight_max,
+                    ..it
+                };
+                crowd.habits().map(adjust).collect()
+            }
         };
         let balancer = Balancer::new(addresses, ZONES as usize);
         let common = Arc::new(Common { balancer, packing, opening, tally: Mutex::default() });

@@ -127,6 +127,11 @@ pub const SCENARIOS: &[Scenario] = &[
         |setup| target(setup, incident).fault = Some(Fault::SlowMachine),
     ),
     Scenario::new(
+        "target-slow-receiver",
+        "target-sale, and a receiver gets a twentieth of the time. Give --round-robin",
+        |setup| target(setup, calm).fault = Some(Fault::SlowReceiver),
+    ),
+    Scenario::new(
         "target-backlog",
         "Five minutes at 500,000 spans/s, to be caught up three times as fast",
         |setup| {
