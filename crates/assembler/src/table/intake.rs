@@ -12,7 +12,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 
 use etg_core::{Route, WindowId};
-use etg_index::{EntryHash, EntryKind};
+use etg_index::EntryHash;
 use etg_lsm::Extent;
 use etg_span::TraceKey;
 use etg_stream::LogicalTime;
@@ -92,19 +92,15 @@ impl Bulk {
 }
 
 impl Intake {
-    /// Takes in an entry of the traces with `key`. `context` stands for that of `span`, once that is interned.
+    /// Takes in an entry of the traces with `key`. `ids` stand for the context of `span`, if it is one.
     #[inline]
     pub fn add(
         &mut self,
         (rows, spans): (&mut Rows, &mut Spans),
         (key, source): (TraceKey, &Source),
         span: Span,
-        context: &mut Option<ContextIds>,
+        ids: Option<ContextIds>,
     ) -> io::Result<()> {
-        let is_span = span.hash.kind() == EntryKind::Span;
-        let mut intern = |spans: &mut Spans| {
-            is_span.then(|| *context.get_or_insert_with(|| spans.intern(span.context)))
-        };
         if let Some(bulk) = self.bulks.get_mut(&key) {
             if source.block.window() < bulk.wants_from {
                 return Ok(());
@@ -118,7 +114,7 @@ impl Intake {
             }
             bulk.entries.push((span.hash, self.sources.len() as u32 - 1, span.item_bytes() as u32));
             self.entries += 1;
-            if let Some(ids) = intern(spans) {
+            if let Some(ids) = ids {
                 self.runs_bytes += bulk.push(spans, span, ids, source.is_ahead)?;
             }
             return if self.runs_bytes > RUNS_BYTES_MAX { self.end_runs(spans) } else { Ok(()) };
@@ -135,7 +131,7 @@ impl Intake {
                     );
                 }
                 let chain = if source.is_ahead { &mut kept.spans_ahead } else { &mut kept.spans };
-                intern(spans).map(|ids| spans.push(chain, span, ids)).transpose()?;
+                ids.map(|ids| spans.push(chain, span, ids)).transpose()?;
             }
             if let [Kept { row, spans, spans_ahead, .. }] = &rows[..]
                 && row.heap_bytes() > BULK_ROW_BYTES_MIN
@@ -231,8 +227,9 @@ mod tests {
         for number in 0..JOBS * SPANS {
             let (hash, place) = (EntryHash(number << 2), (StreamId(0), Position(number)));
             let span = Span::new(hash, place, [&[]; 3], b"span");
+            let ids = Some(spans.intern(span.context));
             intake
-                .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, &mut None)
+                .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, ids)
                 .unwrap();
             if intake.bytes() > 60_000 {
                 intake.flush(&mut rows, &mut spans).unwrap();

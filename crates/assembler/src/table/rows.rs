@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::last_survey::LastSurvey;
 
 /// What the map and the allocator take for each key.
-const OVERHEAD_BYTES: usize = 96;
+const OVERHEAD_BYTES: usize = 128;
 /// The filter of the overflow takes this share of the memory.
 const FILTER_DIVISOR: usize = 8;
 /// A usual row takes no more memory than this.
@@ -125,30 +125,46 @@ struct Slot {
     rows: Vec<Kept>,
     /// The number of the last use.
     used_at: u64,
+    /// As of that use.
+    sizes: Sizes,
 }
 
-impl Slot {
-    fn bytes(&self) -> usize {
-        OVERHEAD_BYTES
-            + self.rows.iter().map(|it| size_of::<Kept>() + it.row.heap_bytes()).sum::<usize>()
+/// What some rows take.
+#[derive(Clone, Copy, Default)]
+struct Sizes {
+    memory: usize,
+    /// See [`Rows::pending_bytes`].
+    pending: u64,
+    /// See [`Rows::saved_bytes`].
+    saved: u64,
+}
+
+impl Sizes {
+    #[inline]
+    fn of(rows: &[Kept]) -> Self {
+        let mut sizes = Self::default();
+        for Kept { row, saved, .. } in rows {
+            sizes.memory += OVERHEAD_BYTES + size_of::<Kept>() + row.heap_bytes();
+            sizes.pending += row.as_pending().map_or(0, |_| row.pulled.total_bytes());
+            sizes.saved += u64::from(saved.bytes);
+        }
+        sizes
     }
 
-    fn pending_bytes(&self) -> u64 {
-        let pending = self.rows.iter().filter(|it| it.row.as_pending().is_some());
-        pending.map(|it| it.row.pulled.total_bytes()).sum()
-    }
-
-    fn saved_bytes(&self) -> u64 {
-        self.rows.iter().map(|it| u64::from(it.saved.bytes)).sum()
+    /// Takes in that some of its rows have changed.
+    #[inline]
+    fn update(&mut self, before: Self, after: Self) {
+        self.memory = self.memory - before.memory + after.memory;
+        self.pending = self.pending - before.pending + after.pending;
+        self.saved = self.saved - before.saved + after.saved;
     }
 }
 
 #[derive(Default)]
 pub struct Rows {
     slots: KeyMap<Slot>,
-    pending_bytes: u64,
-    saved_bytes: u64,
-    bytes: usize,
+    /// Of all rows. Those in the database take no memory.
+    sizes: Sizes,
     bytes_max: usize,
     uses: u64,
     /// How often it has asked the database for a key or put one there.
@@ -177,7 +193,7 @@ impl Rows {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.bytes + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
+        self.sizes.memory + self.overflow.as_ref().map_or(0, |it| it.filtered.1)
     }
 
     /// How many usual rows fit its memory.
@@ -204,39 +220,35 @@ impl Rows {
         key: TraceKey,
         change: impl FnOnce(&mut Vec<Kept>) -> T,
     ) -> io::Result<T> {
-        let slot = match self.slots.entry(key.0) {
-            std::collections::hash_map::Entry::Occupied(slot) => {
-                self.bytes -= slot.get().bytes();
-                slot.into_mut()
-            }
-            std::collections::hash_map::Entry::Vacant(place) => {
-                let rows = self
-                    .overflow
-                    .as_mut()
-                    .map(|it| it.take(key))
-                    .transpose()
-                    .map_err(io::Error::other)?;
-                self.overflow.take_if(|it| it.count == 0);
-                self.moves += u64::from(rows.is_some());
-                place.insert(Slot { rows: rows.unwrap_or_default(), used_at: 0 })
-            }
-        };
-        self.pending_bytes -= slot.pending_bytes();
-        self.saved_bytes -= slot.saved_bytes();
-        let result = change(&mut slot.rows);
-        self.pending_bytes += slot.pending_bytes();
-        self.saved_bytes += slot.saved_bytes();
         self.uses += 1;
-        slot.used_at = self.uses;
-        if slot.rows.is_empty() {
+        let uses = self.uses;
+        let slot = match self.slots.get_mut(&key.0) {
+            Some(slot) => slot,
+            None => self.fetch(key).map_err(io::Error::other)?,
+        };
+        let result = change(&mut slot.rows);
+        let (after, is_empty) = (Sizes::of(&slot.rows), slot.rows.is_empty());
+        let before = std::mem::replace(&mut slot.sizes, after);
+        slot.used_at = uses;
+        self.sizes.update(before, after);
+        if is_empty {
             self.slots.remove(&key.0);
             return Ok(result);
         }
-        self.bytes += slot.bytes();
         if self.bytes() > self.bytes_max && self.slots.len() > 1 {
             self.evict().map_err(io::Error::other)?;
         }
         Ok(result)
+    }
+
+    /// Makes the slot of `key`, with the rows that the database has.
+    fn fetch(&mut self, key: TraceKey) -> rusqlite::Result<&mut Slot> {
+        let rows = self.overflow.as_mut().map(|it| it.take(key)).transpose()?;
+        self.overflow.take_if(|it| it.count == 0);
+        self.moves += u64::from(rows.is_some());
+        let rows = rows.unwrap_or_default();
+        let sizes = Sizes { memory: 0, ..Sizes::of(&rows) };
+        Ok(self.slots.entry(key.0).or_insert(Slot { rows, used_at: 0, sizes }))
     }
 
     /// Calls a function on the row of `id`, if there is one.
@@ -291,12 +303,12 @@ impl Rows {
 
     /// The size of the spans of all pending rows, each with its context.
     pub fn pending_bytes(&self) -> u64 {
-        self.pending_bytes
+        self.sizes.pending
     }
 
     /// The size of what is saved of its rows, without stale copies.
     pub fn saved_bytes(&self) -> u64 {
-        self.saved_bytes
+        self.sizes.saved
     }
 
     /// Moves the least recently used rows into the database, until an eighth of the memory is free.
@@ -311,10 +323,10 @@ impl Rows {
         };
         for (_, key) in by_use {
             let slot = self.slots.remove(&key).expect("it was just listed");
-            self.bytes -= slot.bytes();
+            self.sizes.memory -= slot.sizes.memory;
             overflow.put(TraceKey(key), &slot.rows)?;
             self.moves += 1;
-            if self.bytes + overflow.filtered.1 <= self.bytes_max / 8 * 7 {
+            if self.sizes.memory + overflow.filtered.1 <= self.bytes_max / 8 * 7 {
                 break;
             }
         }
@@ -482,7 +494,7 @@ mod tests {
                     model.insert(number, 0);
                 }
                 prop_assert!(model.keys().all(|&number| rows.may_have(trace(number).0)));
-                prop_assert_eq!(rows.bytes, rows.slots.values().map(Slot::bytes).sum::<usize>());
+                prop_assert_eq!(rows.sizes.memory, rows.slots.values().map(|it| Sizes::of(&it.rows).memory).sum::<usize>());
                 prop_assert!(action == 0 || rows.bytes() <= rows.bytes_max || rows.slots.len() == 1);
             }
             for (number, entries) in model {

@@ -15,13 +15,13 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::OnceLock;
 
-use etg_core::WindowId;
+use etg_core::{ResourceId, Settings, Tenant, WindowId};
 use etg_hold::Service;
 use etg_index::EntryHash;
 use etg_lsm::{Arena, Extent};
 use etg_store::Context;
 use etg_stream::{Position, StreamId};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use super::rows::KeyMap;
 use crate::large_contexts::{self, Mover};
@@ -34,7 +34,7 @@ const CHUNK_BYTES_MAX: u32 = 64 << 10;
 const INLINE: u32 = 1 << 31;
 /// The pool's share of the memory, and what each of its contexts takes besides its bytes.
 const POOL_DIVISOR: usize = 4;
-const POOLED_OVERHEAD_BYTES: usize = 104;
+const POOLED_OVERHEAD_BYTES: usize = 168;
 /// The pool is searched for unused contexts once in so many windows.
 const POOL_SWEEP_WINDOWS: u64 = 8;
 
@@ -57,8 +57,15 @@ struct Pooled {
     place: u32,
     /// The last window that has used it.
     used_in: WindowId,
-    /// The service that it names as a resource.
-    service: OnceLock<Service>,
+    known: Resource,
+}
+
+/// What was worked out of a resource in the pool. That takes longer than all else that is done with one of its spans.
+#[derive(Clone, Default)]
+pub struct Resource {
+    pub id: OnceLock<ResourceId>,
+    pub service: OnceLock<Service>,
+    pub tenant: OnceLock<Tenant>,
 }
 
 impl<'a> Span<'a> {
@@ -72,10 +79,10 @@ impl<'a> Span<'a> {
         Self { hash, place, context, bytes, pooled: [None; 3] }
     }
 
-    /// Where the service of its resource is kept, if that is in the pool.
+    /// What is known of its resource, if that is in the pool.
     #[inline]
-    pub fn known_service(&self) -> Option<&'a OnceLock<Service>> {
-        self.pooled[1].map(|it| &it.service)
+    pub fn resource(&self) -> Option<&'a Resource> {
+        self.pooled[1].map(|it| &it.known)
     }
 
     /// Its context and its bytes, as a part takes them.
@@ -85,7 +92,7 @@ impl<'a> Span<'a> {
             (Some(it), fields) => {
                 Context::Pooled { number: it.place as usize + 1, hash: it.hash, fields }
             }
-            (None, fields @ []) => Context::Pooled { number: 0, hash: xxh3_64(&[]), fields },
+            (None, fields @ []) => Context::Pooled { number: 0, hash: XxHash3_64::oneshot(&[]), fields },
             (None, fields) => Context::Fields(fields),
         };
         (std::array::from_fn(context), self.bytes)
@@ -125,8 +132,8 @@ pub struct Spans {
     /// Where the arena ended when each window began.
     window_starts: VecDeque<(WindowId, u64)>,
     pool: Vec<Option<Pooled>>,
-    /// Those by which the services in the pool were judged.
-    silent_peers: Vec<String>,
+    /// Those under which the [resources](Resource) in the pool were read.
+    settings: Option<Settings>,
     places: KeyMap<u32>,
     free_places: Vec<u32>,
     pool_bytes: usize,
@@ -144,7 +151,7 @@ impl Spans {
             arena,
             window_starts,
             pool,
-            silent_peers: Vec::new(),
+            settings: None,
             places,
             free_places,
             pool_bytes,
@@ -164,12 +171,18 @@ impl Spans {
         self.window_starts.push_back((window, self.arena.end()));
     }
 
-    /// Forgets the [known services](Span::known_service) if these are other peers than before.
-    pub fn set_silent_peers(&mut self, silent_peers: &[String]) {
-        if self.silent_peers != silent_peers {
-            self.silent_peers = silent_peers.into();
-            self.pool.iter_mut().flatten().for_each(|it| it.service = OnceLock::new());
+    /// Forgets what it knows of [resources](Resource) if these are other settings than before.
+    pub fn set_settings(&mut self, settings: &Settings) {
+        if self.settings.as_ref() != Some(settings) {
+            self.settings = Some(settings.clone());
+            self.pool.iter_mut().flatten().for_each(|it| it.known = Resource::default());
         }
+    }
+
+    /// What is known of the resource among `ids`, if that is in the pool.
+    #[inline]
+    pub fn resource(&self, ContextIds([_, id, _]): ContextIds) -> Option<&Resource> {
+        Some(&self.pool.get(id as usize)?.as_ref()?.known)
     }
 
     /// The size of all that is not forgotten, in memory or not.
@@ -215,7 +228,7 @@ impl Spans {
     }
 
     fn place_of(&mut self, fields: &[u8]) -> Option<u32> {
-        let hash = (!fields.is_empty()).then(|| xxh3_64(fields))?;
+        let hash = (!fields.is_empty()).then(|| XxHash3_64::oneshot(fields))?;
         if let Some(&place) = self.places.get(&hash) {
             let pooled = self.pool[place as usize].as_mut()?;
             pooled.used_in = self.window;
@@ -225,8 +238,8 @@ impl Spans {
         self.pool_bytes = Some(pool_bytes).filter(|&it| it <= self.pool_bytes_max)?;
         let place = self.free_places.pop().unwrap_or(self.pool.len() as u32);
         self.pool.resize(self.pool.len().max(place as usize + 1), None);
-        let (fields, used_in, service) = (fields.into(), self.window, OnceLock::new());
-        self.pool[place as usize] = Some(Pooled { fields, hash, place, used_in, service });
+        let (fields, used_in, known) = (fields.into(), self.window, Resource::default());
+        self.pool[place as usize] = Some(Pooled { fields, hash, place, used_in, known });
         self.places.insert(hash, place);
         Some(place)
     }

@@ -50,8 +50,8 @@ impl Services {
     #[inline]
     fn of(&mut self, format: Format, span: Span, silent_peers: &[String]) -> Service {
         let parse = || large_contexts::service(format, span.context[1], silent_peers);
-        if let Some(known) = span.known_service() {
-            return *known.get_or_init(parse);
+        if let Some(known) = span.resource() {
+            return *known.service.get_or_init(parse);
         } else if self.last.0 != span.context[1] {
             self.last = (span.context[1].into(), parse());
         }
