@@ -115,7 +115,8 @@ fn own_cpu_nanos() -> Outcome<u64> {
     for thread in fs::read_dir("/proc/self/task")? {
         let read = |name| fs::read_to_string(thread.as_ref().ok()?.path().join(name)).ok();
         if read("comm").is_some_and(|it| it.trim() != COLLECTOR)
-            && let Some((running, _)) = read("schedstat").as_deref().and_then(|it| it.split_once(' '))
+            && let Some((running, _)) =
+                read("schedstat").as_deref().and_then(|it| it.split_once(' '))
         {
             nanos += running.parse::<u64>()?;
         }

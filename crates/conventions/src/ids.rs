@@ -2,6 +2,28 @@
 
 use std::borrow::Cow;
 
+const DIGIT: u8 = 1;
+const LETTER: u8 = 2;
+const VOWEL: u8 = 4;
+const NOT_HEX: u8 = 8;
+
+/// Which of those each byte is.
+const KINDS: [u8; 256] = {
+    let (mut kinds, mut byte) = ([0; 256], 0);
+    while byte < kinds.len() {
+        kinds[byte] = match (byte as u8).to_ascii_lowercase() {
+            b'0'..=b'9' => DIGIT,
+            b'a' | b'e' => LETTER | VOWEL,
+            b'b'..=b'f' => LETTER,
+            b'i' | b'o' | b'u' | b'y' => LETTER | VOWEL | NOT_HEX,
+            b'g'..=b'z' => LETTER | NOT_HEX,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    kinds
+};
+
 /// `name` with a `*` for each run of IDs and of a template's placeholders, such as `{id}`. A name without any is unchanged.
 ///
 /// An ID is a number, a UUID, a hash, or the random end of a pod's name. A word keeps one digit, as in `v2` or `s3`.
@@ -12,8 +34,13 @@ pub fn without_ids(name: &[u8]) -> Cow<'_, [u8]> {
         let (kept, length) = match placeholder.flatten() {
             Some(last) => (0, last + 1),
             None => {
-                let length = rest.iter().take_while(|it| it.is_ascii_alphanumeric()).count();
-                (stem(&rest[..length], copied > 0 && copied + 1 == at), length)
+                let kinds = rest.iter().map(|&it| KINDS[usize::from(it)]).take_while(|&it| it != 0);
+                let (length, kinds) =
+                    kinds.fold((0, 0), |(length, all), it| (length + 1, all | it));
+                // This is true of nearly every word, and spares it all further tests.
+                let is_plain = kinds & (DIGIT | VOWEL | NOT_HEX) == VOWEL | NOT_HEX && length < 16;
+                let follows_id = copied > 0 && copied + 1 == at;
+                (if is_plain { length } else { stem(&rest[..length], follows_id) }, length)
             }
         };
         if kept < length {
@@ -45,7 +72,8 @@ fn stem(word: &[u8], follows_id: bool) -> usize {
     let is_hex = word.iter().all(u8::is_ascii_hexdigit)
         && (word.len() >= 8 || (has_digit || follows_id) && word.len() >= 4);
     // Kubernetes makes its random names without vowels.
-    let has_no_vowel = word.len() >= 5 && !word.iter().any(|it| b"aeiouyAEIOUY".contains(it));
+    let has_no_vowel =
+        word.len() >= 5 && word.iter().all(|&it| KINDS[usize::from(it)] & VOWEL == 0);
     let is_jumbled = || {
         let turns = word.windows(2).filter(is_turn).count();
         let has_digits = word.iter().filter(|it| it.is_ascii_digit()).count() >= 2;

@@ -103,10 +103,15 @@ impl<'a> Peer<'a> {
             // The span's name has that of the queue in it.
             return of_place(b"", b"");
         }
-        let address = utf8(&self.ip_address).map(|it| authority(it).unwrap_or(it));
-        let hosts = [utf8(&self.service), utf8(&self.host), utf8(&self.url).and_then(authority)];
+        let hosts = (0..5).filter_map(|rank| match rank {
+            0 => utf8(&self.service),
+            1 => utf8(&self.host),
+            2 => utf8(&self.url).and_then(authority),
+            3 => utf8(&self.rpc_service),
+            _ => utf8(&self.ip_address).map(|it| authority(it).unwrap_or(it)),
+        });
         let mut first_instance = None;
-        for host in hosts.into_iter().chain([utf8(&self.rpc_service), address]).flatten() {
+        for host in hosts {
             let Some(common) = common_part(host) else {
                 return signature_of(awaited, host.as_bytes(), self.port);
             };
@@ -130,15 +135,20 @@ impl<'a> Peer<'a> {
     /// All names, beginning with the one that means most to a person. A host has its port, if that is known.
     pub fn names(&self) -> impl Iterator<Item = (&str, Option<i64>)> {
         let plain = |text| utf8(text).map(|name| (name, None));
-        let with_port = |text| {
+        let with_port = move |text| {
             let (host, port) = split_port(utf8(text).map(|it| authority(it).unwrap_or(it))?);
             Some((host, port.or(self.port)))
         };
-        let in_url = utf8(&self.url).and_then(authority).map(split_port);
-        let [template, queue, service, rpc] =
-            [&self.template, &self.destination, &self.service, &self.rpc_service].map(plain);
-        let [named, numeric] = [&self.host, &self.ip_address].map(with_port);
-        [template, queue, service, named, in_url, numeric, rpc].into_iter().flatten()
+        // Callers mostly need only the first, so each is worked out when it is asked for.
+        (0..7).filter_map(move |rank| match rank {
+            0 => plain(&self.template),
+            1 => plain(&self.destination),
+            2 => plain(&self.service),
+            3 => with_port(&self.host),
+            4 => utf8(&self.url).and_then(authority).map(split_port),
+            5 => with_port(&self.ip_address),
+            _ => plain(&self.rpc_service),
+        })
     }
 }
 
@@ -168,12 +178,15 @@ fn utf8<'a>(text: &'a Option<Text>) -> Option<&'a str> {
 
 /// The host and port of a URL, without any credentials.
 fn authority(url: &str) -> Option<&str> {
-    let (_scheme, rest) = url.split_once("://")?;
-    rest.split(['/', '?', '#']).next()?.rsplit('@').next()
+    // These texts are too short for the searches of `str` to pay.
+    let rest = &url[url.as_bytes().windows(3).position(|it| it == b"://")? + 3..];
+    let end = rest.bytes().position(|it| matches!(it, b'/' | b'?' | b'#')).unwrap_or(rest.len());
+    Some(&rest[rest[..end].bytes().rposition(|it| it == b'@').map_or(0, |at| at + 1)..end])
 }
 
 fn split_port(authority: &str) -> (&str, Option<i64>) {
-    match authority.rsplit_once(':') {
+    let colon = authority.bytes().rposition(|it| it == b':');
+    match colon.map(|at| (&authority[..at], &authority[at + 1..])) {
         // An IPv6 address has colons of its own, and is in brackets if a port follows.
         Some((host, port)) if !host.contains(':') || host.ends_with(']') => {
             (host.trim_matches(['[', ']']), port.parse().ok())

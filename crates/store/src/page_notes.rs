@@ -15,17 +15,17 @@ use crate::envelope::Envelope;
 #[derive(Default)]
 pub(crate) struct NotesBuffer {
     traces: BTreeMap<Arc<str>, Vec<u128>>,
+    last: Option<u128>,
     bytes: usize,
 }
 
 impl NotesBuffer {
     /// Call this for every span of a trace that has the notes `json`, as the trace may go on in another page.
     pub fn add(&mut self, trace: u128, json: &Arc<str>) {
-        let traces = self.traces.entry(json.clone()).or_default();
-        self.bytes += if traces.is_empty() { json.len() } else { 0 };
-        if traces.last() != Some(&trace) {
+        if self.last.replace(trace) != Some(trace) {
+            let traces = self.traces.entry(json.clone()).or_default();
+            self.bytes += size_of_val(&trace) + if traces.is_empty() { json.len() } else { 0 };
             traces.push(trace);
-            self.bytes += size_of_val(&trace);
         }
     }
 

@@ -92,7 +92,9 @@ impl<'a> Span<'a> {
             (Some(it), fields) => {
                 Context::Pooled { number: it.place as usize + 1, hash: it.hash, fields }
             }
-            (None, fields @ []) => Context::Pooled { number: 0, hash: XxHash3_64::oneshot(&[]), fields },
+            (None, fields @ []) => {
+                Context::Pooled { number: 0, hash: XxHash3_64::oneshot(&[]), fields }
+            }
             (None, fields) => Context::Fields(fields),
         };
         (std::array::from_fn(context), self.bytes)

@@ -38,7 +38,7 @@ impl<'a> Fields<'a> {
     /// below 16. When fields come in their usual order, trying each in turn is faster than
     /// [`Self::read`] followed by a branch on the number.
     #[inline(always)]
-    pub(crate) fn bytes_if(&mut self, number: u32) -> Option<&'a [u8]> {
+    pub fn bytes_if(&mut self, number: u32) -> Option<&'a [u8]> {
         let mut after = self.after_tag(number << 3 | LENGTH_DELIMITED)?;
         let length = after.varint()?.try_into().ok()?;
         after.0.split_off(..length).inspect(|_| *self = after)
