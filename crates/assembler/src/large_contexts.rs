@@ -38,15 +38,37 @@ const KNOWN_MAX: usize = 512;
 /// A context is copied in pieces of this size.
 const PIECE_BYTES: u64 = 256 << 10;
 
-struct Reference<'a> {
-    extent: Extent,
-    hash: u64,
-    service_name: &'a [u8],
+/// What stands for a context whose bytes are in an arena.
+#[derive(Clone, Copy)]
+pub struct Reference<'a> {
+    pub extent: Extent,
+    pub hash: u64,
+    pub service_name: &'a [u8],
 }
 
 impl<'a> Reference<'a> {
+    /// An encoded reference to the `fields` of a resource that is not [large](is_large), and has this `hash`. Whether such a one is
+    /// replaced depends on the memory. So there is none if it would not name the very same service.
+    pub fn to_small_resource(
+        format: Format,
+        (fields, hash): (&[u8], u64),
+        arena: &mut Arena,
+    ) -> io::Result<Option<Vec<u8>>> {
+        let name = service_name(format, fields);
+        let is_cut = name.as_ref().is_some_and(|it| !(1..=NAME_BYTES_MAX).contains(&it.len()));
+        if is_cut || Reference::parse(fields).is_some() {
+            return Ok(None);
+        }
+        let service_name = name.as_deref().unwrap_or_default();
+        Ok(Some(Reference { extent: arena.append(fields)?, hash, service_name }.encode()))
+    }
+
+    pub fn is_large(&self) -> bool {
+        self.extent.bytes as usize > SMALL_BYTES_MAX
+    }
+
     #[inline]
-    fn parse(context: &'a [u8]) -> Option<Self> {
+    pub fn parse(context: &'a [u8]) -> Option<Self> {
         let (start, rest) = context.strip_prefix(&[0])?.split_first_chunk()?;
         let (bytes, rest) = rest.split_first_chunk()?;
         let (hash, service_name) = rest.split_first_chunk()?;
@@ -58,7 +80,7 @@ impl<'a> Reference<'a> {
         })
     }
 
-    fn encode(&self) -> Vec<u8> {
+    pub fn encode(&self) -> Vec<u8> {
         let [start, hash] = [self.extent.start, self.hash].map(u64::to_le_bytes);
         [&[0][..], &start, &self.extent.bytes.to_le_bytes(), &hash, self.service_name].concat()
     }
@@ -129,11 +151,14 @@ impl Shortener {
 pub struct Mover(BTreeMap<u64, Extent>);
 
 impl Mover {
-    /// If `fields` are a reference, makes them one to a copy that this mover has made.
+    /// If `fields` are a reference, makes them one to a copy that this mover has made. A small context gets its bytes back.
     pub fn move_to_end(&mut self, fields: &mut Vec<u8>, arena: &mut Arena) -> io::Result<()> {
         let Some(reference @ Reference { extent: old, .. }) = Reference::parse(fields) else {
             return Ok(());
         };
+        if !reference.is_large() {
+            return read(arena, old).map(|bytes| *fields = bytes);
+        }
         let extent = match self.0.get(&old.start) {
             Some(&copy) => copy,
             None => {
@@ -187,11 +212,13 @@ pub async fn write_span(
     part: &mut PartWriter<'_>,
     watchdog: &Watchdog,
     arena: &Arena,
-    (mut written, span): ([Context<'_>; 3], &[u8]),
+    (context, span): ([Context<'_>; 3], &[u8]),
 ) -> Result<(), CallError> {
+    let mut written = context;
     for written in &mut written {
         let (Context::Fields(fields) | Context::Pooled { fields, .. }) = *written else { continue };
-        let Some(Reference { extent, hash, .. }) = Reference::parse(fields) else { continue };
+        let large = Reference::parse(fields).filter(Reference::is_large);
+        let Some(Reference { extent, hash, .. }) = large else { continue };
         let (shared, is_new) = part.share_context(hash, extent.bytes as usize);
         for piece in pieces(if is_new { extent } else { Extent::default() }) {
             if part.push_context_piece(&read(arena, piece).map_err(SpillError::from)?) {
@@ -199,6 +226,16 @@ pub async fn write_span(
             }
         }
         *written = shared;
+    }
+    // The pool's reference to a small context is read only once for each page.
+    let mut small = <[Vec<u8>; 3]>::default();
+    for (written, small) in written.iter_mut().zip(&mut small) {
+        if let Context::Pooled { number, fields, .. } = written
+            && let Some(reference) = Reference::parse(fields).filter(|_| part.lacks_pooled(*number))
+        {
+            arena.read(reference.extent, small).map_err(SpillError::from)?;
+            *fields = small;
+        }
     }
     if part.push_span_with(written, span) {
         watchdog.during(part.flush_pages()).await?;

@@ -109,6 +109,11 @@ impl Contexts {
         }
     }
 
+    #[inline]
+    pub fn lacks_pooled(&self, number: usize) -> bool {
+        self.pooled.get(number).is_none_or(Option::is_none)
+    }
+
     fn number_fields(&mut self, context: &[u8], write: impl FnMut(&[u8])) -> (u32, u64) {
         let find = |hash| Some((self.known.get(&hash).filter(|it| *it.1 == *context)?.0, hash));
         if let Some(found) = self.hashes.get(&context.as_ptr().addr()).copied().and_then(find) {

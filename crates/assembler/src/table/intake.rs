@@ -21,7 +21,7 @@ use etg_table::BlockId;
 use super::rows::{Kept, Rows};
 use super::spans::{ContextIds, Span, Spans};
 
-const BULK_ROW_BYTES_MIN: usize = 1 << 10;
+const BULK_ROW_BYTES_MIN: usize = 4 << 10;
 /// About what a key takes in the map.
 const BULK_OVERHEAD_BYTES: usize = 184;
 /// A run goes into the arena at this size, and all do once they take so much memory together.
@@ -218,7 +218,7 @@ mod tests {
         let (block, entered) = (BlockId::new(WindowId(1), 0), LogicalTime(0)..LogicalTime(1));
         let job = |n: u64| (TraceKey((n + 1) << 40), TraceId::new(n.into(), 32));
         let (mut rows, mut spans, mut intake) =
-            (Rows::default(), Spans::new(1 << 30), Intake::default());
+            (Rows::default(), Spans::new(etg_span::Format::OtlpProto, 1 << 30), Intake::default());
         rows.set_memory(60_000);
         let source = Source { block, entered, is_ahead: false, routes: None };
         for (key, id) in (0..JOBS).map(job) {
@@ -227,7 +227,7 @@ mod tests {
         for number in 0..JOBS * SPANS {
             let (hash, place) = (EntryHash(number << 2), (StreamId(0), Position(number)));
             let span = Span::new(hash, place, [&[]; 3], b"span");
-            let ids = Some(spans.intern(span.context));
+            let ids = spans.intern(span.context).ok();
             intake
                 .add((&mut rows, &mut spans), (job(number % JOBS).0, &source), span, ids)
                 .unwrap();

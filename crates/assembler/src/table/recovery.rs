@@ -135,7 +135,7 @@ impl<'a> Table<'a> {
             parts_from: low_watermark.window,
             plans_from: low_watermark.plans_from,
             rows,
-            spans: Spans::new(table_bytes),
+            spans: Spans::new(assembler.manifest.input, table_bytes),
             compaction: Default::default(),
             indexes: Arc::new(indexes),
             listed,

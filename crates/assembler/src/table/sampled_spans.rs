@@ -295,7 +295,7 @@ impl Table<'_> {
             let context = shortener.shorten(item.context, &mut self.spans.arena)?;
             // A part does not record where a span stood in the streams. It stood before all that were pulled.
             let span = Span::new(hash, (StreamId(0), Position(0)), context, item.span);
-            let ids = self.spans.intern(span.context);
+            let ids = self.spans.intern(span.context)?;
             let push = |it: &mut Kept| {
                 has_gained |= !it.row.pulled.may_have(hash) && !ahead.contains(&hash);
                 self.spans.push(&mut it.spans_ahead, span, ids)

@@ -1,6 +1,6 @@
 //! The spans of a [saved row](super::saved_row).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use etg_core::DecodeError;
 use etg_index::EntryHash;
@@ -16,7 +16,10 @@ use super::spans::{Span, Spans};
 use crate::large_contexts::{self, Shortener};
 use crate::sorter::SpillError;
 
-/// One of the spans that follow a saved row. It is the same in every version.
+/// Stands for the context that the span before has at that level. No real one begins with 0. Since version 15.
+const AS_BEFORE: &[u8] = &[0];
+
+/// One of the spans that follow a saved row.
 #[derive(Serialize, Deserialize)]
 struct SavedSpan<'a> {
     hash: EntryHash,
@@ -44,60 +47,39 @@ pub struct EncodedSpans {
     pub chain_length: u32,
 }
 
-/// Shows `visit` the spans that `kept` has from owned blocks, newest first, each with where it lies in the arena.
-/// Returns their number.
-fn visit_backwards(
-    spans: &Spans,
-    kept: &Kept,
-    mut visit: impl FnMut(Span, u64) -> Result<(), SpillError>,
-) -> Result<u32, SpillError> {
-    let (mut chain, mut chunk, mut starts, mut count) = (kept.spans, Vec::new(), Vec::new(), 0);
-    while let Some((first, pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk)? {
-        let mut at = first;
-        while at < chunk.len() {
-            starts.push(at);
-            at += spans.parse(&chunk[at..]).1;
-        }
-        while let Some(at) = starts.pop() {
-            visit(spans.parse(&chunk[at..]).0, pushed_at + (at - first) as u64)?;
-            count += 1;
-        }
-        chunk.clear();
-    }
-    Ok(count)
-}
-
 /// The spans that `kept` has from owned blocks, but for the oldest `skipped`. Of a span's copies among them it has the one
 /// that would be output.
 pub fn encode_spans(spans: &Spans, kept: &Kept, skipped: u32) -> Result<EncodedSpans, SpillError> {
-    let mut left = match skipped {
-        0 => u32::MAX,
-        _ => visit_backwards(spans, kept, |_, _| Ok(()))? - skipped,
-    };
-    let mut firsts = BTreeMap::new();
-    let encode = |Span { hash, place, context, bytes, .. }: Span, pushed_at| {
-        if left > 0 && firsts.get(&hash).is_none_or(|(order, _)| (place, pushed_at) < *order) {
-            let context = large_contexts::resolve(context, &spans.arena)?;
-            let context = context.each_ref().map(|it| &it[..]);
-            let span = SavedSpan { hash, place, context: context.map(Slice), bytes: Slice(bytes) };
-            let context_bytes: usize = context.iter().map(|it| it.len()).sum();
-            let mut encoded = Vec::with_capacity(size_of_val(&span) + context_bytes + bytes.len());
-            IndexKind::encode(&span, &mut encoded);
-            firsts.insert(hash, ((place, pushed_at), encoded));
+    let (mut chain, mut chunks, mut found) = (kept.spans, Vec::new(), Vec::new());
+    while let Some((first, chunk_start)) = spans.pop_chunk(&mut chain, &mut chunks)? {
+        let mut at = first;
+        while at < chunks.len() {
+            let (Span { hash, place, .. }, length) = spans.parse(&chunks[at..]);
+            found.push((hash, place, chunk_start + (at - first) as u64, at));
+            at += length;
         }
-        left = left.saturating_sub(1);
-        Ok(())
-    };
-    let chain_length = visit_backwards(spans, kept, encode)?;
-    let hashes = firsts.keys().copied().collect();
-    let (mut firsts, mut all) = (Vec::from_iter(firsts.into_values()), Vec::new());
-    firsts.sort_unstable_by_key(|it| it.0);
-    firsts.into_iter().for_each(|(_, encoded)| all.extend_from_slice(&encoded));
-    Ok(EncodedSpans {
-        compressed: lz4_flex::block::compress_prepend_size(&all),
-        hashes,
-        chain_length,
-    })
+    }
+    let chain_length = found.len() as u32;
+    found.sort_unstable_by_key(|&(_, _, pushed_at, _)| pushed_at);
+    found.drain(..skipped as usize);
+    found.sort_unstable();
+    found.dedup_by_key(|it| it.0);
+    let hashes = found.iter().map(|it| it.0).collect();
+    found.sort_unstable_by_key(|&(_, place, pushed_at, _)| (place, pushed_at));
+    let (mut all, mut before) = (Vec::with_capacity(2 * chunks.len()), [&[][..]; 3]);
+    for (.., at) in found {
+        let (Span { hash, place, mut context, bytes, .. }, _) = spans.parse(&chunks[at..]);
+        for (fields, before) in context.iter_mut().zip(&mut before) {
+            if std::mem::replace(before, fields) == *fields && !fields.is_empty() {
+                *fields = AS_BEFORE;
+            }
+        }
+        let context = large_contexts::resolve(context, &spans.arena)?;
+        let context = context.each_ref().map(|it| Slice(it));
+        IndexKind::encode(&SavedSpan { hash, place, context, bytes: Slice(bytes) }, &mut all);
+    }
+    let compressed = lz4_flex::block::compress_prepend_size(&all);
+    Ok(EncodedSpans { compressed, hashes, chain_length })
 }
 
 /// Adds the spans that [`encode_spans`] has returned to `kept`, as saved ones.
@@ -110,13 +92,16 @@ pub fn decode_spans(
     let encoded =
         lz4_flex::block::decompress_size_prepended(compressed).map_err(|_| DecodeError("row"))?;
     let (mut rest, mut shortener) = (&encoded[..], Shortener::new(format));
+    let mut context = [&[][..]; 3];
     while !rest.is_empty() {
         let saved: SavedSpan;
         (saved, rest) = postcard::take_from_bytes(rest).map_err(|_| DecodeError("row"))?;
-        let (context, bytes) = (saved.context.map(|it| it.0), saved.bytes.0);
+        for (fields, Slice(saved)) in context.iter_mut().zip(saved.context) {
+            *fields = if saved == AS_BEFORE { fields } else { saved };
+        }
         let context = shortener.shorten(context, &mut spans.arena).map_err(SpillError::from)?;
-        let (span, ids) =
-            (Span::new(saved.hash, saved.place, context, bytes), spans.intern(context));
+        let span = Span::new(saved.hash, saved.place, context, saved.bytes.0);
+        let ids = spans.intern(context).map_err(SpillError::from)?;
         spans.push(&mut kept.spans, span, ids).map_err(SpillError::from)?;
         kept.saved.spans += 1;
     }

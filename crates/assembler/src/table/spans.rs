@@ -8,22 +8,22 @@
 //! span:   hash: u64 | position: u64 | stream: u32 | size: u32 | three contexts: u32 | inline contexts | the span
 //! ```
 //!
-//! A resource or a scope is kept once, in a pool. If the pool is full, each span has its own copy inline. A large one
+//! A resource or a scope is kept once, in the [`Pool`]. If that is full, each span has its own copy inline. A large one
 //! is only a [reference](large_contexts) in either place.
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::OnceLock;
 
-use etg_core::{ResourceId, Settings, Tenant, WindowId};
-use etg_hold::Service;
+use etg_core::WindowId;
 use etg_index::EntryHash;
 use etg_lsm::{Arena, Extent};
+use etg_span::Format;
+use etg_span::otlp::Level;
 use etg_store::Context;
 use etg_stream::{Position, StreamId};
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64;
 
-use super::rows::KeyMap;
+use super::pool::{Pool, Pooled, Resource};
 use crate::large_contexts::{self, Mover};
 
 const CHUNK_HEADER_BYTES: usize = 12;
@@ -32,11 +32,6 @@ const SPAN_HEADER_BYTES: usize = 36;
 const CHUNK_BYTES_MAX: u32 = 64 << 10;
 /// Marks a context that is inline. The other bits are its size. Any other value is a place in the pool.
 const INLINE: u32 = 1 << 31;
-/// The pool's share of the memory, and what each of its contexts takes besides its bytes.
-const POOL_DIVISOR: usize = 4;
-const POOLED_OVERHEAD_BYTES: usize = 168;
-/// The pool is searched for unused contexts once in so many windows.
-const POOL_SWEEP_WINDOWS: u64 = 8;
 
 /// A span that was kept.
 #[derive(Clone, Copy)]
@@ -47,25 +42,6 @@ pub struct Span<'a> {
     pub bytes: &'a [u8],
     /// Those of its contexts that are in the pool, if it was [parsed](Spans::parse).
     pooled: [Option<&'a Pooled>; 3],
-}
-
-/// A context in the pool.
-#[derive(Clone)]
-struct Pooled {
-    fields: Box<[u8]>,
-    hash: u64,
-    place: u32,
-    /// The last window that has used it.
-    used_in: WindowId,
-    known: Resource,
-}
-
-/// What was worked out of a resource in the pool. That takes longer than all else that is done with one of its spans.
-#[derive(Clone, Default)]
-pub struct Resource {
-    pub id: OnceLock<ResourceId>,
-    pub service: OnceLock<Service>,
-    pub tenant: OnceLock<Tenant>,
 }
 
 impl<'a> Span<'a> {
@@ -92,12 +68,10 @@ impl<'a> Span<'a> {
             (Some(it), fields) => {
                 Context::Pooled { number: it.place as usize + 1, hash: it.hash, fields }
             }
-            (None, fields @ []) => {
-                Context::Pooled { number: 0, hash: XxHash3_64::oneshot(&[]), fields }
-            }
+            (None, fields @ []) => Context::Pooled { number: 0, hash: xxh3_64(&[]), fields },
             (None, fields) => Context::Fields(fields),
         };
-        (std::array::from_fn(context), self.bytes)
+        ([context(0), context(1), context(2)], self.bytes)
     }
 
     /// Passes it to `write` as a chunk has it, in pieces.
@@ -120,8 +94,9 @@ impl<'a> Span<'a> {
     }
 
     /// Its size with its context.
+    #[inline]
     pub fn item_bytes(&self) -> usize {
-        self.bytes.len() + self.context.map(large_contexts::size).iter().sum::<usize>()
+        self.bytes.len() + self.context.iter().map(|it| large_contexts::size(it)).sum::<usize>()
     }
 }
 
@@ -133,39 +108,18 @@ pub struct Spans {
     pub arena: Arena,
     /// Where the arena ended when each window began.
     window_starts: VecDeque<(WindowId, u64)>,
-    pool: Vec<Option<Pooled>>,
-    /// Those under which the [resources](Resource) in the pool were read.
-    settings: Option<Settings>,
-    places: KeyMap<u32>,
-    free_places: Vec<u32>,
-    pool_bytes: usize,
-    pool_bytes_max: usize,
+    pub pool: Pool,
     window: WindowId,
-    swept_in: WindowId,
 }
 
 impl Spans {
-    pub fn new(memory_bytes: usize) -> Self {
-        let (window_starts, pool, places, free_places, pool_bytes, window, swept_in) =
-            Default::default();
-        let (arena, pool_bytes_max) = (Arena::new(memory_bytes), memory_bytes / POOL_DIVISOR);
-        Self {
-            arena,
-            window_starts,
-            pool,
-            settings: None,
-            places,
-            free_places,
-            pool_bytes,
-            pool_bytes_max,
-            window,
-            swept_in,
-        }
+    pub fn new(format: Format, memory_bytes: usize) -> Self {
+        let (arena, pool) = (Arena::new(memory_bytes), Pool::new(format, memory_bytes));
+        Self { arena, window_starts: VecDeque::new(), pool, window: WindowId(0) }
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
-        self.pool_bytes_max = bytes / POOL_DIVISOR;
-        self.arena.set_memory(bytes.saturating_sub(self.pool_bytes));
+        self.arena.set_memory(self.pool.set_memory(bytes));
     }
 
     pub fn begin_window(&mut self, window: WindowId) {
@@ -173,18 +127,10 @@ impl Spans {
         self.window_starts.push_back((window, self.arena.end()));
     }
 
-    /// Forgets what it knows of [resources](Resource) if these are other settings than before.
-    pub fn set_settings(&mut self, settings: &Settings) {
-        if self.settings.as_ref() != Some(settings) {
-            self.settings = Some(settings.clone());
-            self.pool.iter_mut().flatten().for_each(|it| it.known = Resource::default());
-        }
-    }
-
     /// What is known of the resource among `ids`, if that is in the pool.
     #[inline]
     pub fn resource(&self, ContextIds([_, id, _]): ContextIds) -> Option<&Resource> {
-        Some(&self.pool.get(id as usize)?.as_ref()?.known)
+        Some(&self.pool.get(id)?.known)
     }
 
     /// The size of all that is not forgotten, in memory or not.
@@ -210,40 +156,17 @@ impl Spans {
             self.window_starts.pop_front();
         }
         self.arena.forget_before(self.window_starts[0].1);
-        if self.window.0 >= self.swept_in.0 + POOL_SWEEP_WINDOWS {
-            self.swept_in = self.window;
-            for (place, pooled) in (0..).zip(&mut self.pool) {
-                if let Some(unused) = pooled.take_if(|it| it.used_in < window) {
-                    self.places.remove(&unused.hash);
-                    self.free_places.push(place);
-                    self.pool_bytes -= unused.fields.len() + POOLED_OVERHEAD_BYTES;
-                }
-            }
-        }
+        self.pool.forget_before(window, self.window);
     }
 
     /// Puts `context` into the pool, as far as there is room. The result serves for the current window.
-    pub fn intern(&mut self, context: [&[u8]; 3]) -> ContextIds {
-        ContextIds(
-            context.map(|fields| self.place_of(fields).unwrap_or(INLINE | fields.len() as u32)),
-        )
-    }
-
-    fn place_of(&mut self, fields: &[u8]) -> Option<u32> {
-        let hash = (!fields.is_empty()).then(|| XxHash3_64::oneshot(fields))?;
-        if let Some(&place) = self.places.get(&hash) {
-            let pooled = self.pool[place as usize].as_mut()?;
-            pooled.used_in = self.window;
-            return (*pooled.fields == *fields).then_some(place);
+    pub fn intern(&mut self, context: [&[u8]; 3]) -> io::Result<ContextIds> {
+        let mut ids = [0; 3];
+        for (level, fields) in Level::ALL.into_iter().zip(context) {
+            let place = self.pool.add((level, fields), self.window, &mut self.arena)?;
+            ids[level as usize] = place.unwrap_or(INLINE | fields.len() as u32);
         }
-        let pool_bytes = self.pool_bytes + fields.len() + POOLED_OVERHEAD_BYTES;
-        self.pool_bytes = Some(pool_bytes).filter(|&it| it <= self.pool_bytes_max)?;
-        let place = self.free_places.pop().unwrap_or(self.pool.len() as u32);
-        self.pool.resize(self.pool.len().max(place as usize + 1), None);
-        let (fields, used_in, known) = (fields.into(), self.window, Resource::default());
-        self.pool[place as usize] = Some(Pooled { fields, hash, place, used_in, known });
-        self.places.insert(hash, place);
-        Some(place)
+        Ok(ContextIds(ids))
     }
 
     /// Adds `span` to the chain whose newest chunk is `chain`.
@@ -311,7 +234,7 @@ impl Spans {
                     .for_each(|(old, new)| old.clone_into(new));
                 context.iter_mut().try_for_each(|it| mover.move_to_end(it, &mut self.arena))?;
                 let context = context.each_ref().map(|it| &it[..]);
-                let ids = self.intern(context);
+                let ids = self.intern(context)?;
                 self.push(chain, Span::new(hash, place, context, bytes), ids)?;
                 at += length;
             }
@@ -322,22 +245,23 @@ impl Spans {
     /// The span at the start of `bytes`, and its size there.
     #[inline]
     pub fn parse<'a>(&'a self, bytes: &'a [u8]) -> (Span<'a>, usize) {
-        let [hash, position] = [0, 8].map(|at| u64::from_le_bytes(word(&bytes[at..])));
-        let [stream, length, ids @ ..] =
-            [16, 20, 24, 28, 32].map(|at| u32::from_le_bytes(word(&bytes[at..])));
-        let mut rest = &bytes[SPAN_HEADER_BYTES..];
-        let in_pool =
-            |id| self.pool[id as usize].as_ref().expect("it is kept while any row has it");
-        let pooled = ids.map(|id| (id & INLINE == 0).then(|| in_pool(id)));
-        let context = std::array::from_fn(|level| match pooled[level] {
-            Some(pooled) => &pooled.fields[..],
-            None => rest.split_off(..(ids[level] & !INLINE) as usize).expect("it was pushed"),
-        });
-        let (place, span) = ((StreamId(stream), Position(position)), &rest[..length as usize]);
-        (
-            Span { hash: EntryHash(hash), place, context, bytes: span, pooled },
-            bytes.len() - rest.len() + span.len(),
-        )
+        let (header, mut rest) =
+            bytes.split_first_chunk::<SPAN_HEADER_BYTES>().expect("it was pushed");
+        let long = |at: usize| u64::from_le_bytes(word(&header[at..]));
+        let short = |at: usize| u32::from_le_bytes(word(&header[at..]));
+        let (mut context, mut pooled) = ([&[][..]; 3], [None; 3]);
+        for level in 0..3 {
+            let id = short(24 + 4 * level);
+            if id & INLINE == 0 {
+                let kept = self.pool.get(id).expect("it is kept while any row has it");
+                (context[level], pooled[level]) = (&kept.fields, Some(kept));
+            } else {
+                (context[level], rest) = rest.split_at((id & !INLINE) as usize);
+            }
+        }
+        let (span, rest) = rest.split_at(short(20) as usize);
+        let (hash, place) = (EntryHash(long(0)), (StreamId(short(16)), Position(long(8))));
+        (Span { hash, place, context, bytes: span, pooled }, bytes.len() - rest.len())
     }
 }
 
@@ -355,6 +279,7 @@ fn linked(header: &[u8]) -> Extent {
     }
 }
 
+#[inline]
 fn word<const BYTES: usize>(bytes: &[u8]) -> [u8; BYTES] {
     *bytes.first_chunk().expect("it was pushed")
 }
@@ -379,6 +304,7 @@ mod tests {
             while at < chunks.len() {
                 let (Span { hash, place, context, bytes, .. }, length) = spans.parse(&chunks[at..]);
                 assert_eq!(place, (StreamId(hash.0 as u32), Position(!hash.0)));
+                let context = large_contexts::resolve(context, &spans.arena).unwrap();
                 found.push((pushed_at, (hash.0, context.map(Vec::from), bytes.into())));
                 (at, pushed_at) = (at + length, pushed_at + length as u64);
             }
@@ -390,7 +316,7 @@ mod tests {
     /// For each span of a window: its row, which context it has at each level, and its size.
     fn pushes() -> impl Strategy<Value = Vec<(usize, [u8; 3], usize)>> {
         let size = prop_oneof![30 => 0..100usize, 1 => 30_000..70_000usize];
-        prop::collection::vec((0..3usize, [0..20u8, 0..3, 0..2], size), 0..6)
+        prop::collection::vec((0..3usize, [0..20u8, 0..60, 0..2], size), 0..6)
     }
 
     proptest! {
@@ -398,7 +324,7 @@ mod tests {
         fn a_rows_spans_read_back_until_it_is_released(
             windows in prop::collection::vec((pushes(), 0..9usize, 0..9usize, 0..6_000usize), 1..40),
         ) {
-            let (mut spans, mut rows, mut hash) = (Spans::new(2_000), <[Option<Chain>; 3]>::default(), 0);
+            let (mut spans, mut rows, mut hash) = (Spans::new(Format::OtlpProto, 2_000), <[Option<Chain>; 3]>::default(), 0);
             for (window, (pushes, released, moved, memory_bytes)) in (0..).map(WindowId).zip(windows) {
                 spans.set_memory(memory_bytes);
                 spans.begin_window(window);
@@ -407,7 +333,7 @@ mod tests {
                     hash += 1;
                     let (owned, bytes) = (contexts.map(|it| vec![it; 5 * usize::from(it)]), vec![hash as u8; size]);
                     let (place, context) = ((StreamId(hash as u32), Position(!hash)), owned.each_ref().map(|it| &it[..]));
-                    let ids = spans.intern(context);
+                    let ids = spans.intern(context).unwrap();
                     spans.push(chain, Span::new(EntryHash(hash), place, context, &bytes), ids).unwrap();
                     pushed.push((hash, owned, bytes));
                 }
@@ -421,11 +347,11 @@ mod tests {
                     prop_assert!(read(&spans, *chain) == *pushed);
                 }
             }
-            for window in (100..102 + POOL_SWEEP_WINDOWS).map(WindowId) {
+            for window in (100..110).map(WindowId) {
                 spans.begin_window(window);
                 spans.forget_before(window.next());
             }
-            prop_assert!(spans.pool_bytes == 0 && spans.places.is_empty() && spans.arena.bytes() <= 64);
+            prop_assert!(spans.pool.is_empty() && spans.arena.bytes() <= 64);
         }
     }
 }
