@@ -234,6 +234,15 @@ fn a_short_log_does_not_shorten_the_hold() {
 }
 
 #[test]
+fn a_flood_of_rows_is_not_worth_saving_while_it_waits_for_senders() {
+    let wait = |plan: &mut Plan| plan.table.as_mut().unwrap().settles = Some(entered(1));
+    let (calm, waiting) = (Scene::at(100), Scene::at(100).with(wait));
+    let saves =
+        |scene: &Scene, are_many| scene.window().saves_rows_before(are_many) > LogicalTime(0);
+    assert!(saves(&calm, true) && saves(&waiting, false) && !saves(&waiting, true));
+}
+
+#[test]
 fn the_last_window_releases_every_trace() {
     let scene = Scene { is_last: true, unowned: BTreeMap::new(), ..Scene::at(12) };
     assert_eq!(scene.release(&spans([12]), QUIET), Some(vec![]));
