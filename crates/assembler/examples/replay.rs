@@ -14,7 +14,7 @@ use std::time::Duration;
 use std::{env, fs, io};
 
 use async_trait::async_trait;
-use etg_assembler::{Assembler, AssemblerLimits};
+use etg_assembler::{Assembler, AssemblerLimits, Helpers};
 use etg_collector::{Collector, CollectorLimits};
 use etg_core::WindowId;
 use etg_log::Log;
@@ -66,7 +66,7 @@ async fn replay(folder: &Path, (memory_bytes, windows): (u64, u64), pool: &Handl
     let (store, limits) =
         (Store::in_folder(copy.path())?, AssemblerLimits::for_store(memory_bytes, &manifest));
     let assembler = Assembler::new(store, manifest, vec![(collector, None)], limits);
-    let assembler = Arc::new(assembler.with_threads(limits.parts > 1));
+    let assembler = Arc::new(assembler.with_helpers(Helpers::new(limits.parts)?));
     let tables = assembler.clone();
     let shards = Handle::current();
     Handle::current()

@@ -7,6 +7,7 @@
 
 mod fetch;
 mod guesses;
+mod helpers;
 mod judging;
 mod large_contexts;
 mod limits;
@@ -26,6 +27,7 @@ mod window_rule;
 mod work;
 
 pub use guesses::Guesses;
+pub use helpers::Helpers;
 pub use limits::{
     AssemblerLimits, BUDGET_BYTES_PER_GAINED_STREAM, STREAM_RESERVE_BYTES, STREAMS_INCLUDED,
     leave_room_for_partitions,

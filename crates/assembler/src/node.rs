@@ -20,6 +20,7 @@ use super::pull::Puller;
 use super::queues::Tables;
 use super::waiting_replies::WaitingReplies;
 use super::window_rule::{PartMaker, Sorters};
+use crate::helpers::Helpers;
 use crate::limits::AssemblerLimits;
 use crate::plan_log::PlanLog;
 
@@ -68,8 +69,8 @@ pub struct Assembler {
     pub limits: AssemblerLimits,
     /// It has no memory for leading with more.
     pub streams_max: usize,
-    /// Other threads help to write its parts. A simulation has none, as it would not be deterministic.
-    has_threads: bool,
+    /// If it has any, other threads also compress its parts.
+    pub(super) helpers: Helpers,
     /// One permit for each part that is being made.
     pub(super) parts: Semaphore,
     /// Every call for a part holds this for reading.
@@ -98,7 +99,7 @@ impl Assembler {
             parts: Semaphore::new(limits.parts),
             calls: RwLock::default(),
             streams_max: usize::MAX,
-            has_threads: false,
+            helpers: Helpers::default(),
             tables: Tables::default(),
             waiting_replies: WaitingReplies::new(limits.parts.saturating_mul(limits.replies_bytes)),
             key: Mutex::default(),
@@ -155,9 +156,9 @@ impl Assembler {
         Self { streams_max, ..self }
     }
 
-    /// Says whether other threads may help to write its parts.
-    pub fn with_threads(self, has_threads: bool) -> Self {
-        Self { has_threads, ..self }
+    /// Lets other threads help to make its parts.
+    pub fn with_helpers(self, helpers: Helpers) -> Self {
+        Self { helpers, ..self }
     }
 
     /// Tells it that its process has found the store out of reach for so long.
@@ -330,7 +331,7 @@ impl Assembler {
         let mut part =
             PartWriter::new(&self.store, plan, shard, self.manifest.input, self.limits.page_bytes);
         part.set_gaps(gaps.0.len());
-        if self.has_threads {
+        if self.helpers.exist() {
             part.set_compression(Compression::Parallel);
         }
         part
@@ -343,7 +344,7 @@ impl Assembler {
     /// The memory for one step's replies. A table also gets that of the threads which have none.
     pub(super) fn replies_bytes(&self) -> usize {
         let shares =
-            self.limits.parts.checked_div(self.tables.count()).filter(|_| self.has_threads);
+            self.limits.parts.checked_div(self.tables.count()).filter(|_| self.helpers.exist());
         self.limits.replies_bytes * shares.unwrap_or(1).max(1)
     }
 }

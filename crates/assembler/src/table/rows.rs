@@ -213,6 +213,12 @@ impl Rows {
             || self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))
     }
 
+    /// The row of `id`, if it is in memory.
+    #[inline]
+    pub fn peek(&self, key: TraceKey, id: TraceId) -> Option<&Kept> {
+        self.slots.get(&key.0)?.rows.iter().find(|it| it.row.id == id)
+    }
+
     /// Lets `change` see, change, add and remove the rows that have `key`.
     #[inline]
     pub fn with_key<T>(

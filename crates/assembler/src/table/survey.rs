@@ -11,12 +11,54 @@ use etg_span::{Format, Rules, TraceId};
 use etg_stream::{Position, StreamId};
 use etg_table::{Findings, HASHES_MAX, Origin, Row, Window};
 
+use super::buffered::Buffered;
 use super::reader::{SpanReader, Stored};
-use super::spans::Span;
+use super::rows::Kept;
+use super::spans::{Span, Spans};
 use crate::sorter::{SortKey, Sorter, SpillError};
 use crate::{large_contexts, yield_now_and_then};
 
-pub struct Survey<'a> {
+/// What a survey needs besides a row.
+pub type About<'a> = (&'a Window<'a>, &'a Origin, &'a Verdicts);
+
+/// The spans of a pending row unless they are large, and what was found in them.
+pub struct Surveyed {
+    pub buffered: Buffered,
+    pub findings: Findings,
+    pub examined: Examined,
+}
+
+impl Surveyed {
+    /// Returns `None` if the spans are large. This changes nothing, so any thread may do it.
+    pub fn of_small(
+        format: Format,
+        spans: &Spans,
+        kept: &Kept,
+        about: About,
+    ) -> Result<Option<Self>, SpillError> {
+        Ok(Buffered::read(spans, kept, |_| true)?.map(|mut buffered| {
+            let mut survey = Survey::new(format, &kept.row, about);
+            buffered.sort(spans, |span| survey.add(span));
+            let (findings, examined) = survey.finish();
+            Self { buffered, findings, examined }
+        }))
+    }
+
+    pub async fn of_large(
+        format: Format,
+        (spans, kept): (&Spans, &Kept),
+        about: About<'_>,
+        sorter: Sorter,
+    ) -> Result<Self, SpillError> {
+        let mut survey = Survey::new(format, &kept.row, about);
+        survey.add_large(SpanReader::new(spans, kept), sorter).await?;
+        let (findings, examined) = survey.finish();
+        let findings = Findings { is_large: true, ..findings };
+        Ok(Self { buffered: Buffered::default(), findings, examined })
+    }
+}
+
+struct Survey<'a> {
     format: Format,
     row: &'a Row,
     window: &'a Window<'a>,
@@ -32,7 +74,7 @@ pub struct Survey<'a> {
     has_late_error: bool,
     /// The first start of a span without a parent.
     root_millis: Option<u64>,
-    services: &'a mut Services,
+    services: Services,
     outlines: Vec<Outline>,
     findings: Findings,
     /// What its clues show, if it was searched by those.
@@ -41,7 +83,7 @@ pub struct Survey<'a> {
 
 /// Finds the services that resources name. Parsing a resource takes longer than parsing a span.
 #[derive(Default)]
-pub struct Services {
+struct Services {
     /// The last resource that was not in the pool.
     last: (Vec<u8>, Service),
 }
@@ -70,12 +112,7 @@ pub fn start_time(format: Format, id: TraceId, span: &[u8]) -> Option<u64> {
 }
 
 impl<'a> Survey<'a> {
-    pub fn new(
-        format: Format,
-        row: &'a Row,
-        (window, origin, verdicts): (&'a Window, &'a Origin, &'a Verdicts),
-        services: &'a mut Services,
-    ) -> Self {
+    fn new(format: Format, row: &'a Row, (window, origin, verdicts): About<'a>) -> Self {
         let findings = Findings {
             is_unsearched: row.is_flood(window),
             searched_from: Some(origin.needs.searches_from),
@@ -94,7 +131,7 @@ impl<'a> Survey<'a> {
             old: None,
             has_late_error: false,
             root_millis: None,
-            services,
+            services: Services::default(),
             outlines,
             findings,
             reckoned: None,
@@ -103,7 +140,7 @@ impl<'a> Survey<'a> {
 
     /// Takes in the spans of a row that are too large to be buffered. If they are also too many for their outlines to
     /// be kept, those go into `sorter` as clues.
-    pub async fn add_large(
+    async fn add_large(
         &mut self,
         mut reader: SpanReader<'_>,
         mut sorter: Sorter,
@@ -143,7 +180,7 @@ impl<'a> Survey<'a> {
 
     /// Takes in a span, and returns its [`start_time`].
     #[inline]
-    pub fn add(&mut self, span: Span) -> Option<u64> {
+    fn add(&mut self, span: Span) -> Option<u64> {
         let hold = self.window.plan.settings.hold.as_ref().filter(|_| !self.findings.is_unsearched);
         let (facts, decoded) = match hold {
             Some(_) => SpanFacts::of_span(self.format, span.bytes).unzip(),
@@ -273,7 +310,7 @@ impl<'a> Survey<'a> {
     }
 
     /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
-    pub fn finish(mut self) -> (Findings, Examined) {
+    fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
         // A span that is longer than the lookback explains the old start, and has a mark of its own.
         let lookback_millis = self.row.lookback_millis(self.window, self.findings.searched_from);

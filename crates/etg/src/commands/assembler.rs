@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use etg_assembler::{Assembler, AssemblerLimits, leave_room_for_partitions};
+use etg_assembler::{Assembler, AssemblerLimits, Helpers, leave_room_for_partitions};
 use etg_log::Log;
 use etg_planner::Pace;
 use etg_status::{Monitor, Role, Watch};
@@ -91,7 +91,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let collectors = membership.connect(&manifest, &args.node.tls)?.collectors;
     let collectors = collectors.into_iter().map(|(_, node, streams)| (node, streams)).collect();
     let assembler = Assembler::new(store.clone(), manifest.clone(), collectors, limits)
-        .with_threads(threads.count > 1);
+        .with_helpers(Helpers::new(threads.count)?);
     let assembler = Arc::new(assembler.with_streams_max(streams_max).after_waiting(away_for));
     let client = match &args.streams {
         Some(Source::Topic(address)) => Some(args.kafka.clients(address, &manifest)?),
