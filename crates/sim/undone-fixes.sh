@@ -895,7 +895,7 @@ plant 236-records-without-plans-are-not-read the_records_that_still_count \
 suite=frozen
 file=assembler/src/table/survey.rs
 plant 62-outage-lengthens-a-filling-lookback copy_of_a_forgotten_span \
-    'self.row.least_lookback_millis(self.window, findings.searched_from)' 'lookback_millis'
+    'self.least_lookback_millis' 'self.lookback_millis'
 
 suite=program
 file=etg/src/commands/accept_gap/mod.rs

@@ -283,6 +283,7 @@ impl Pulled {
     }
 
     /// About the memory that it holds besides itself.
+    #[inline]
     pub(super) fn heap_bytes(&self) -> usize {
         8 * self.blocks.capacity()
             + 16 * self.hashes.capacity()

@@ -110,7 +110,14 @@ impl Scene {
 
     fn window(&self) -> Window<'_> {
         let (table, is_last) = (self.plan.table.as_ref().unwrap(), self.is_last);
-        Window { plan: &self.plan, table, unowned: &self.unowned, has_ended: is_last, is_last }
+        Window {
+            plan: &self.plan,
+            table,
+            unowned: &self.unowned,
+            has_ended: is_last,
+            is_last,
+            may_have_backlog: true,
+        }
     }
 
     /// The row of a trace whose error came at 10 s, and whose further entries came in these seconds.

@@ -65,6 +65,9 @@ struct Survey<'a> {
     origin: &'a Origin,
     verdicts: &'a Verdicts,
     rules: Option<Rules>,
+    /// The row's [lookback](Row::lookback_millis), and the [least](Row::least_lookback_millis) that it can have had.
+    lookback_millis: u64,
+    least_lookback_millis: u64,
     /// The first and the last start, of those that no clock can have shown and of the others.
     starts: [Option<(u64, u64)>; 2],
     longest_logical_millis: u64,
@@ -126,6 +129,8 @@ impl<'a> Survey<'a> {
             origin,
             verdicts,
             rules,
+            lookback_millis: row.lookback_millis(window, findings.searched_from),
+            least_lookback_millis: row.least_lookback_millis(window, findings.searched_from),
             starts: [None; 2],
             longest_logical_millis: 0,
             old: None,
@@ -254,13 +259,13 @@ impl<'a> Survey<'a> {
         }
         let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
         let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
-        let lookback_millis = self.row.lookback_millis(self.window, findings.searched_from);
         let (is_old, mut is_error) = (start_millis <= forgotten_millis, false);
         // A span that lasted longer than the lookback began that early however promptly it was delivered.
-        let is_long = (end_nanos / 1_000_000).saturating_sub(start_millis) > lookback_millis;
+        let is_long = (end_nanos / 1_000_000).saturating_sub(start_millis) > self.lookback_millis;
         // A lookback that is still filling starts at the same time however late the error enters.
-        let least_millis = self.row.least_lookback_millis(self.window, findings.searched_from);
-        if is_old && !is_long || due_millis <= forgotten_millis.saturating_add(least_millis) {
+        if is_old && !is_long
+            || due_millis <= forgotten_millis.saturating_add(self.least_lookback_millis)
+        {
             let rules = self.rules.get_or_insert_with(|| self.window.plan.rules());
             // Any span of a sampled trace may have been its trigger.
             is_error = self.row.class() == etg_table::Class::Sampled
@@ -280,9 +285,9 @@ impl<'a> Survey<'a> {
     /// lookback before that have a wrong clock, and say nothing about when the trace began.
     fn has_old_start(&self) -> bool {
         let Some((end_millis, has_error)) = self.old else { return false };
-        let lookback_millis = self.row.lookback_millis(self.window, self.findings.searched_from);
         let root_millis = self.root_millis.filter(|&it| self.origin.is_plausible_start(it));
-        has_error || root_millis.is_none_or(|it| it <= end_millis.saturating_add(lookback_millis))
+        has_error
+            || root_millis.is_none_or(|it| it <= end_millis.saturating_add(self.lookback_millis))
     }
 
     /// See [`Findings::is_as_old_as_expired_postings`]. A span may have waited for the senders' patience before it entered.
@@ -313,8 +318,7 @@ impl<'a> Survey<'a> {
     fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
         // A span that is longer than the lookback explains the old start, and has a mark of its own.
-        let lookback_millis = self.row.lookback_millis(self.window, self.findings.searched_from);
-        let is_marked_for_length = self.longest_logical_millis > lookback_millis
+        let is_marked_for_length = self.longest_logical_millis > self.lookback_millis
             && self.window.plan.settings.hold.is_some();
         self.findings.has_old_error |= self.has_late_error && !is_marked_for_length;
         self.findings.is_as_old_as_expired_postings |=
