@@ -179,6 +179,16 @@ impl Conditions {
         test.map_err(|problem| format!("the pattern `{pattern}` is invalid: {problem}"))
     }
 
+    /// One test for all of some valid `patterns`, each of which would be a [`Check::ScalarMatches`], if there is such a one.
+    pub fn any_pattern<'a>(
+        &mut self,
+        patterns: impl Iterator<Item = &'a str>,
+    ) -> Option<ValueTest> {
+        let joined =
+            self.follow_collector().then(|| GoPattern::any(patterns, PATTERN_BYTES_MAX))?;
+        joined.map(|it| Check::ScalarMatches(it).into())
+    }
+
     /// Adds a condition, and returns its number, unless there are too many.
     pub fn add(&mut self, condition: Condition) -> Option<usize> {
         self.of_spans.push(condition);

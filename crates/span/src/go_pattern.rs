@@ -48,9 +48,17 @@ impl<'a> Haystack<'a> {
 impl GoPattern {
     /// Compiles `pattern`, unless it is invalid or would take over `bytes_max` of memory.
     pub fn new(pattern: &str, bytes_max: usize) -> Result<Self, regex::Error> {
-        let mut rest = Unread(pattern);
-        let translated = String::from_iter(std::iter::from_fn(|| rest.item()));
-        RegexBuilder::new(&translated).size_limit(bytes_max).build().map(Self)
+        RegexBuilder::new(&translate(pattern)).size_limit(bytes_max).build().map(Self)
+    }
+
+    /// One pattern that [is found](Self::is_match) wherever one of these valid `patterns` is, if there is such a one. It takes a
+    /// fraction of their memory.
+    pub fn any<'a>(patterns: impl Iterator<Item = &'a str>, bytes_max: usize) -> Option<Self> {
+        let groups = Vec::from_iter(patterns.map(|it| format!("(?:{})", translate(it))));
+        // A comment would run on into the next pattern, and a match within a character could hide another.
+        let are_apart = !groups.iter().any(|it| it.contains('#') || it.contains(r"\B"));
+        let joined = (are_apart && !groups.is_empty()).then(|| groups.join("|"))?;
+        RegexBuilder::new(&joined).size_limit(bytes_max).build().ok().map(Self)
     }
 
     /// The pattern in the syntax of the crate `regex`, for text that is UTF-8.
@@ -69,6 +77,11 @@ impl GoPattern {
         let begins_character = |at| !matches!(text.0.get(at), Some(0x80..0xc0));
         self.0.find_iter(&text.0).map(|it| it.range()).filter(move |it| begins_character(it.start))
     }
+}
+
+fn translate(pattern: &str) -> String {
+    let mut rest = Unread(pattern);
+    std::iter::from_fn(|| rest.item()).collect()
 }
 
 /// The rest of a pattern. Each method takes one piece of Go's syntax off its front, and returns the translation.
@@ -209,6 +222,22 @@ fn or_invalid_byte(atom: String) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn joined_patterns_are_found_wherever_one_of_them_is() {
+        let patterns = ["^a$", "(?i)b.", "c|d$", r"\Qe)", r"\bf", "(?s)g.", "h.", "^$"];
+        let (each, all) =
+            (patterns.map(|it| GoPattern::new(it, 1 << 20).unwrap()), patterns.iter());
+        let joined = GoPattern::any(all.copied(), 1 << 20).unwrap();
+        for text in ["a", "aa", "Bx", "B", "C", "xd", "dx", "e)", "e", "éf", "xf", "g\n", "h\n", ""]
+        {
+            let is_found = each.iter().any(|it| it.is_match(text.as_bytes()));
+            assert_eq!(joined.is_match(text.as_bytes()), is_found, "{text:?}");
+        }
+        for apart in [["(?x)a#", "\nb"], [r"\B", "a"]] {
+            assert!(GoPattern::any(apart.into_iter(), 1 << 20).is_none(), "{apart:?}");
+        }
+    }
 
     #[test]
     fn a_pattern_finds_what_it_finds_in_go() {

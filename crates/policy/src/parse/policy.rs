@@ -234,6 +234,12 @@ impl Builder {
             }
             tests.push(self.conditions.equal_to(value));
         }
+        if are_patterns
+            && values.len() > 1
+            && let Some(joined) = self.conditions.any_pattern(values.iter().map(|it| it.0))
+        {
+            tests = vec![joined];
+        }
         let not_empty = ValueTest::Not(ValueTest::Is(String::new()).into());
         let values = alternatives(values.iter().map(|it| format!("{:?}", it.0)));
         let words =
