@@ -65,15 +65,13 @@ impl Table<'_> {
             let ids = self.holds.ids(run).map_err(SpillError::from)?;
             self.assembler.work.row_checks.fetch_add(ids.len() as u64, Relaxed);
             for ids in ids.chunks(self.batch_length()) {
-                self.complete_members(window, group, ids, may_be_wanted).await?;
-                for &id in ids {
-                    let look = member(group, |kept| {
-                        self.holds.note(kept, window);
-                        if is_wanted(kept) {
-                            kept.touch(window.plan.window, &mut self.touched);
-                        }
-                    });
-                    self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
+                let may_lack_spans = |Kept { row, .. }: &Kept| {
+                    !row.pulled.is_complete && row.as_pending().is_some_and(may_be_wanted)
+                };
+                let needed = self.touch_among(window, (group, ids), may_lack_spans, &is_wanted)?;
+                if !needed.is_empty() {
+                    self.search(window.plan, needed.clone()).await?;
+                    self.touch_among(window, (group, &needed), |_| false, &is_wanted)?;
                 }
                 self.sort_touched().await?;
             }
@@ -81,32 +79,28 @@ impl Table<'_> {
         Ok(())
     }
 
-    /// Searches for those of `ids` that have a row in `group` which is wanted, and is not complete.
-    async fn complete_members(
+    /// Touches those of `ids` that have a row in `group` which `is_wanted`. It returns the rows that `must_wait` instead.
+    ///
+    /// In a wave most rows are in the database, and most of those belong to a later piece. So this changes and moves none.
+    fn touch_among(
         &mut self,
         window: &Window<'_>,
-        group: FirstError,
-        ids: &[TraceId],
-        is_wanted: fn(&Pending) -> bool,
-    ) -> Result<(), CallError> {
-        self.yield_if_busy().await;
-        let mut needed = Vec::new();
+        (group, ids): (FirstError, &[TraceId]),
+        must_wait: impl Fn(&Kept) -> bool,
+        is_wanted: impl Fn(&Kept) -> bool,
+    ) -> Result<Vec<TraceId>, SpillError> {
+        let mut waiting = Vec::new();
         for &id in ids {
-            let look = member(group, |Kept { row, .. }| {
-                let is_needed = !row.pulled.is_complete && row.as_pending().is_some_and(is_wanted);
-                needed.extend(is_needed.then_some(id));
-            });
-            self.rows.with(id.key(self.secret), id, look).map_err(SpillError::from)?;
+            self.rows.view(id.key(self.secret), id, |kept| {
+                let is_member = kept.row.as_pending().is_some_and(|it| it.first_error == group);
+                if is_member && must_wait(kept) {
+                    waiting.push(id);
+                } else if is_member {
+                    self.holds.note(kept, window);
+                    self.touched.extend(is_wanted(kept).then_some(id));
+                }
+            })?;
         }
-        if needed.is_empty() { Ok(()) } else { self.search(window.plan, needed).await }
-    }
-}
-
-/// Does `work` on a row only if it is in `group`.
-fn member(group: FirstError, work: impl FnOnce(&mut Kept)) -> impl FnOnce(&mut Kept) {
-    move |kept| {
-        if kept.row.as_pending().is_some_and(|it| it.first_error == group) {
-            work(kept);
-        }
+        Ok(waiting)
     }
 }
