@@ -343,9 +343,9 @@ impl Assembler {
 
     /// The memory for one step's replies. A table also gets that of the threads which have none.
     pub(super) fn replies_bytes(&self) -> usize {
-        let shares =
-            self.limits.parts.checked_div(self.tables.count()).filter(|_| self.helpers.exist());
-        self.limits.replies_bytes * shares.unwrap_or(1).max(1)
+        let AssemblerLimits { replies_bytes, parts, .. } = self.limits;
+        let share = replies_bytes.saturating_mul(parts).checked_div(self.tables.count());
+        share.filter(|_| self.helpers.exist()).unwrap_or(0).max(replies_bytes)
     }
 }
 
