@@ -15,7 +15,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::Tenant;
-use etg_trace::Trace;
+use etg_trace::{Trace, WholeSpans};
 
 use crate::cause::{Cause, is_call};
 use crate::{Bin, Course, Group, incidents};
@@ -69,12 +69,16 @@ impl Provisional {
 }
 
 /// The IDs of the groups in which a `trace` of this `tenant` could be if some of its spans had not come.
-pub fn further_failures(trace: &Trace, tenant: &Tenant) -> impl Iterator<Item = i64> {
+pub fn further_failures(
+    trace: &Trace,
+    whole: &WholeSpans,
+    tenant: &Tenant,
+) -> impl Iterator<Item = i64> {
     let errors = trace.spans().iter().enumerate();
     let errors = errors.filter(|(index, span)| span.is_error && *index != trace.origin_index());
-    errors
-        .take(ERROR_SPANS_MAX)
-        .map(|(_, span)| Group::of_span(span, || None).in_tenant(tenant).id())
+    errors.take(ERROR_SPANS_MAX).map(|(index, span)| {
+        Group::of_span(whole(index).as_ref().unwrap_or(span), || None).in_tenant(tenant).id()
+    })
 }
 
 /// Which of a group's provisional traces count towards its incidents.
@@ -189,7 +193,7 @@ mod tests {
             let (partial, whole) = (partial.unwrap(), whole.unwrap());
             assert_eq!([&partial, &whole].map(|it| Provisional::of(it, true)), [Some(kind), None]);
             assert!(
-                further_failures(&whole, &Tenant::default())
+                further_failures(&whole, &|_| None, &Tenant::default())
                     .any(|it| it == Group::of(&partial).id()),
                 "{ending}"
             );

@@ -157,7 +157,7 @@ pub(crate) mod tests {
         "scopeSpans": [{"scope": {"name": "lib", "version": "1", "attributes": [{"key": "n", "value": {"intValue": "-3"}}]}, "spans": [{
             "traceId": "11111111111111111111111111111111", "spanId": "2222222222222222", "parentSpanId": "3333333333333333",
             "traceState": "a=b", "name": "pay", "kind": 3, "startTimeUnixNano": "5", "endTimeUnixNano": "9", "flags": 1,
-            "attributes": [{"key": "span.kind", "value": {"stringValue": "x"}}, {"key": "n", "value": {"intValue": 300}}, {"key": "error", "value": {"boolValue": false}}, {"key": "f", "value": {"doubleValue": 0.5}}, {"key": "l", "value": {"arrayValue": {"values": [{"intValue": 1}]}}}],
+            "attributes": [{"key": "span.kind", "value": {"stringValue": "x"}}, {"key": "n", "value": {"intValue": 300}}, {"key": "error", "value": {"boolValue": false}}, {"key": "w", "value": {"arrayValue": {"values": [{"stringValue": "a"}, {"stringValue": "b"}]}}}, {"key": "f", "value": {"doubleValue": 0.5}}, {"key": "l", "value": {"arrayValue": {"values": [{"intValue": 1}]}}}],
             "events": [{"name": "exception", "timeUnixNano": "6", "attributes": [{"key": "b", "value": {"bytesValue": "AA=="}}]}],
             "links": [{"traceId": "44444444444444444444444444444444", "spanId": "5555555555555555"}],
             "status": {"code": 2, "message": "no"}}]}]}]}"#;

@@ -39,7 +39,7 @@ pub use criteria::{Criteria, listed_name};
 pub use decode::{DECISIVE_KEYS, Decoder};
 pub use outline::PlainResource;
 pub use shared_ids::{Identity, separate_shared_ids};
-pub use span::{Event, Link, SERVICE_KEY, Span, Tag, Value, without_ids};
+pub use span::{Event, Link, SERVICE_KEY, Span, Tag, Value, WholeSpans, without_ids};
 pub use syntax::{CriteriaError, Meaning, parse_duration_nanos, parse_time_nanos};
 pub use times::{PossibleTimes, Timing};
 pub use tree::{CALLEE_PREFIX, Trace};

@@ -14,12 +14,13 @@
 //!
 //! So if a checkout gets a 404 for a coupon, and then cannot reach the pricing service, its failure began in the second call.
 
+use std::borrow::Cow;
 use std::cell::OnceCell;
 
 use etg_otlp::mentions_cancellation;
 
 use crate::call_order::TreeNode;
-use crate::span::{REPLY_KEY, Span};
+use crate::span::{REPLY_KEY, Span, WholeSpans};
 
 /// In the order in which they are suspected.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,22 +53,39 @@ struct Suspect {
     error: usize,
 }
 
-/// The kinds of a trace's error spans. Each takes a search of the span's texts, and most never matter, so they are found on demand.
-struct Kinds<'a>(&'a [Span<'a>], Vec<OnceCell<ErrorKind>>);
+/// The kinds and the messages of a trace's error spans. Most never matter, so they are read on demand.
+struct Errors<'a, 'b> {
+    spans: &'b [Span<'a>],
+    whole: &'b WholeSpans<'a, 'b>,
+    read: Vec<OnceCell<(ErrorKind, Cow<'a, str>)>>,
+}
 
-impl Kinds<'_> {
-    fn of(&self, suspect: &Suspect) -> ErrorKind {
-        *self.1[suspect.error].get_or_init(|| ErrorKind::of(&self.0[suspect.error]))
+impl Errors<'_, '_> {
+    fn at(&self, index: usize) -> (ErrorKind, &str) {
+        let (kind, message) = self.read[index].get_or_init(|| {
+            let whole = (self.whole)(index);
+            let span = whole.as_ref().unwrap_or(&self.spans[index]);
+            (ErrorKind::of(span), span.message.clone())
+        });
+        (*kind, message)
+    }
+
+    fn kind_of(&self, suspect: &Suspect) -> ErrorKind {
+        self.at(suspect.error).0
     }
 }
 
 /// The index of the span in which the failure began, if there is an error span. `places` is the call order.
-pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
+pub(crate) fn find<'a>(
+    spans: &[Span<'a>],
+    places: &[TreeNode],
+    whole: &WholeSpans<'a, '_>,
+) -> Option<usize> {
     // Going backwards, a span comes after all its descendants. So its children are the suspects that are
     // deeper than itself, and they are on top of this stack.
     let (mut stack, mut suspects) = (Vec::<(usize, Suspect)>::new(), Vec::new());
     let mut last_call_start = vec![0; spans.len()];
-    let kinds = &Kinds(spans, vec![OnceCell::new(); spans.len()]);
+    let errors = &Errors { spans, whole, read: vec![OnceCell::new(); spans.len()] };
     for place in places.iter().rev() {
         let span = &spans[place.span];
         if let Some(parent) = place.parent {
@@ -77,15 +95,17 @@ pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
         while let Some((_, child)) = stack.pop_if(|(depth, _)| *depth > place.depth) {
             let call = &spans[child.span];
             let has_succeeded = !call.is_error && matches!(call.kind, "client" | "producer");
-            let is_handled = call.end_nanos() <= last_call_start[place.span]
-                && call.start_nanos < last_call_start[place.span]
-                && kinds.of(&child) == ErrorKind::Refusal;
+            let is_handled = || {
+                call.end_nanos() <= last_call_start[place.span]
+                    && call.start_nanos < last_call_start[place.span]
+                    && errors.kind_of(&child) == ErrorKind::Refusal
+            };
             let is_reply = call.tags.iter().any(|tag| tag.key == REPLY_KEY);
-            if !(span.is_error && (has_succeeded || is_handled || is_reply)) {
+            if !(span.is_error && (has_succeeded || is_reply || is_handled())) {
                 suspects.push(child);
             }
         }
-        let cause = likeliest(kinds, &suspects);
+        let cause = likeliest(errors, &suspects);
         let suspect = match span.is_error {
             true => Some((cause.map_or(place.span, |it| it.origin), place.span)),
             false => cause.map(|it| (it.origin, it.error)),
@@ -98,14 +118,14 @@ pub(crate) fn find(spans: &[Span], places: &[TreeNode]) -> Option<usize> {
     // Spans whose parent is missing count only if the entry's own tree has no error.
     let tops = Vec::from_iter(stack.iter().rev().map(|&(_, top)| top));
     let of_entry = tops.first().filter(|top| top.span == places[0].span).copied();
-    Some(of_entry.or_else(|| likeliest(kinds, &tops))?.origin)
+    Some(of_entry.or_else(|| likeliest(errors, &tops))?.origin)
 }
 
-fn likeliest(kinds @ &Kinds(spans, _): &Kinds, siblings: &[Suspect]) -> Option<Suspect> {
+fn likeliest(errors @ &Errors { spans, .. }: &Errors, siblings: &[Suspect]) -> Option<Suspect> {
     if siblings.len() <= 1 {
         return siblings.first().copied();
     }
-    let rank = |it: &Suspect| (!spans[it.span].is_error, kinds.of(it));
+    let rank = |it: &Suspect| (!spans[it.span].is_error, errors.kind_of(it));
     let best = siblings.iter().map(rank).min()?;
     let likely = || siblings.iter().filter(|it| rank(it) == best);
     let last = likely().max_by_key(|it| spans[it.span].end_nanos())?;
@@ -113,11 +133,12 @@ fn likeliest(kinds @ &Kinds(spans, _): &Kinds, siblings: &[Suspect]) -> Option<S
         likely().filter(|it| spans[it.span].end_nanos() > spans[last.span].start_nanos);
     let first = concurrent.clone().min_by_key(|it| spans[it.span].end_nanos()).unwrap_or(last);
     let step = &spans[first.origin];
+    let message = |it: &Suspect| errors.at(it.origin).1;
     let is_its_call = |it: &&Suspect| {
         let call = &spans[it.origin];
         (step.role(), call.role()) == ("internal", "client")
-            && !step.message.is_empty()
-            && call.message == step.message
+            && !message(first).is_empty()
+            && message(it) == message(first)
     };
     Some(
         *concurrent

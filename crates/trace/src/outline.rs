@@ -98,13 +98,46 @@ fn show_any_attribute<'a>(
     pair: &'a [u8],
     visit: &mut impl FnMut(&[u8], &[u8]),
 ) -> Option<&'a [u8]> {
-    let is_string = |any| matches!(Vec::from_iter(Fields(any).intact().take(2))[..], [(1, _)]);
+    let mut fields = Fields(pair);
+    if let (Some((1, Bytes(key))), Some((2, Bytes(any))), []) =
+        (fields.read(), fields.read(), fields.0)
+        && let Some(list) = text(key).and_then(|_| list_of_words(any))
+    {
+        visit(key, &list);
+        return Some(key);
+    }
+    let is_string = |any| only_field(any, 1).is_some();
     if pair.len() > LIST_BYTES_MAX && !Fields(pair).all(2).all(is_string) {
         return None;
     }
     let (key, value) = (Fields(pair).all(1).next()?, in_place::tag(pair)?.value);
     visit(key, value.text().as_bytes());
     Some(key)
+}
+
+/// The JSON of an `AnyValue` that is a list of strings which need no escapes, as the arguments of a process are.
+fn list_of_words(any: &[u8]) -> Option<Vec<u8>> {
+    let (mut elements, mut json) = (Fields(only_field(any, 5)?), Vec::with_capacity(any.len()));
+    json.push(b'[');
+    while !elements.0.is_empty() {
+        let (1, Bytes(element)) = elements.read()? else { return None };
+        let is_special = |&it: &u8| !(b' '..=b'~').contains(&it) | (it == b'"') | (it == b'\\');
+        let word = only_field(element, 1)
+            .filter(|it| !it.iter().fold(false, |any, it| any | is_special(it)))?;
+        let comma: &[u8] = if json.len() > 1 { b"," } else { b"" };
+        [comma, b"\"", word, b"\""].into_iter().for_each(|it| json.extend_from_slice(it));
+    }
+    json.push(b']');
+    Some(json)
+}
+
+/// The bytes of the field with this `number`, if the `message` has nothing else.
+fn only_field(message: &[u8], number: u32) -> Option<&[u8]> {
+    let mut fields = Fields(message);
+    match (fields.read()?, fields.0) {
+        ((found, Bytes(bytes)), []) if found == number => Some(bytes),
+        _ => None,
+    }
 }
 
 /// The standard library's test goes through short texts byte by byte.

@@ -52,6 +52,10 @@ pub struct Span<'a> {
     pub links: Vec<Link>,
 }
 
+/// By its index, gives all of an error span of which a trace has only an [outline](crate::Decoder::skim). It gives `None` for any
+/// other span.
+pub type WholeSpans<'a, 'b> = dyn Fn(usize) -> Option<Span<'a>> + 'b;
+
 /// A key and a value.
 #[derive(Clone, Debug, PartialEq)]
 #[allow(missing_docs)]

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use etg_span::TraceId;
 
 use crate::call_order::{TreeNode, call_order};
-use crate::{PossibleTimes, Span, Timing, Value, origin, separate_shared_ids};
+use crate::{PossibleTimes, Span, Timing, Value, WholeSpans, origin, separate_shared_ids};
 
 /// Put before a key of the resource that a span has called, as in `callee.host.name`.
 pub const CALLEE_PREFIX: &str = "callee.";
@@ -26,11 +26,24 @@ impl<'a> Trace<'a> {
     ///
     /// A server span that [shares its client's ID](separate_shared_ids) gets one of its own, and
     /// [impossible times](PossibleTimes) are replaced.
-    pub fn new(id: TraceId, mut spans: Vec<Span<'a>>) -> Option<Self> {
+    pub fn new(id: TraceId, spans: Vec<Span<'a>>) -> Option<Self> {
+        Self::of_outlines(id, spans, &|_| None)
+    }
+
+    /// As [`Self::new`], if some error spans are only outlines. The origin is made `whole`.
+    pub fn of_outlines(
+        id: TraceId,
+        mut spans: Vec<Span<'a>>,
+        whole: &WholeSpans<'a, '_>,
+    ) -> Option<Self> {
         let parents = parents(&mut spans);
         let places = call_order(&parents, |span| spans[span].parent_id.is_some());
         mend_times(&mut spans, &places);
-        let origin = origin::find(&spans, &places).unwrap_or(places.first()?.span);
+        let origin = origin::find(&spans, &places, whole).unwrap_or(places.first()?.span);
+        if let Some(Span { message, tags, context, fields, events, links, .. }) = whole(origin) {
+            let outline = std::mem::take(&mut spans[origin]);
+            spans[origin] = Span { message, tags, context, fields, events, links, ..outline };
+        }
         Some(Self { id, origin, spans, places })
     }
 

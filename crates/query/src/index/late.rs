@@ -167,7 +167,7 @@ fn add_merged_row(
         is_cut: loaded.spans_left_out(format) > 0,
         pointer: Default::default(),
     };
-    builder.add_row(&trace, about);
+    builder.add_row(&trace, &|_| None, about);
     Ok(Some(loaded.bytes()))
 }
 

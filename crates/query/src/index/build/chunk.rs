@@ -6,7 +6,7 @@ use std::sync::Arc;
 use etg_core::WindowId;
 use etg_diagnosis::{Class, Group, Provisional, further_failures, profile_of, reason, truncated};
 use etg_span::TraceId;
-use etg_trace::{Span, Trace};
+use etg_trace::{Span, Trace, WholeSpans};
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +24,9 @@ use crate::index::terms::{Fact, ID_TERM_BITS, TERM_BITS, duration_class};
 const POLICY_KEY: &str = "etg.policy";
 /// The approximate memory overhead of a row or a map entry, excluding its text.
 const ENTRY_BYTES: usize = 256;
+/// See [`ChunkBuilder::note_further_failures`].
+const RECENT_MILLIS: i64 = 30_000;
+const SMALL_CHUNK_ROWS: u32 = 16;
 
 /// A segment that lacks only its source, its removals, and its place in the index.
 #[derive(Default, Serialize, Deserialize)]
@@ -63,15 +66,17 @@ pub struct ChunkBuilder<'a> {
     tag_sets: HashMap<u64, Arc<Context>>,
     peers: Vec<(Key, (TraceId, Vec<String>))>,
     names: NameTables,
+    /// The number of a period of [`RECENT_MILLIS`], and how many traces of each group it has had in that.
+    recent_traces: (i64, HashMap<i64, u64>),
     /// About the memory that all but the postings and the names take.
     other_bytes: usize,
 }
 
 impl<'a> ChunkBuilder<'a> {
     pub fn new(common: &'a Common) -> Self {
-        let (chunk, terms, ids, tag_sets, peers, other_bytes) = Default::default();
+        let (chunk, terms, ids, tag_sets, peers, recent_traces, other_bytes) = Default::default();
         let names = NameTables::new(common.terms);
-        Self { common, chunk, terms, ids, tag_sets, peers, names, other_bytes }
+        Self { common, chunk, terms, ids, tag_sets, peers, names, recent_traces, other_bytes }
     }
 
     pub fn rows(&self) -> u32 {
@@ -111,14 +116,14 @@ impl<'a> ChunkBuilder<'a> {
         }
     }
 
-    pub fn add_row(&mut self, trace: &Trace, about: About) {
+    pub fn add_row(&mut self, trace: &Trace, whole: &WholeSpans, about: About) {
         let [start, duration, failed] =
             [trace.start_nanos(), trace.duration_nanos(), trace.failed_nanos()].map(signed);
         // A search for what failed before the greatest time must find every trace.
         let (failed, row) = (failed.min(i64::MAX - 1), self.rows());
         let is_listed = about.kind != Kind::Late;
         let (group, subgroup) =
-            if is_listed { self.list(trace, &about, failed) } else { (0, None) };
+            if is_listed { self.list(trace, whole, &about, failed) } else { (0, None) };
         let About { kind, window, marks, keeping, spans, late_spans, errors, .. } = about;
         self.ids.add(&[self.common.terms.hash(Fact::Id(trace.id))]);
         if kind != Kind::Trace {
@@ -161,7 +166,13 @@ impl<'a> ChunkBuilder<'a> {
     }
 
     /// Counts a `trace` that has `failed` at this time, and adds all its terms but those of tags. Returns its group and its subgroup.
-    fn list(&mut self, trace: &Trace, about: &About, failed: i64) -> (i64, Option<i64>) {
+    fn list(
+        &mut self,
+        trace: &Trace,
+        whole: &WholeSpans,
+        about: &About,
+        failed: i64,
+    ) -> (i64, Option<i64>) {
         let About { kind, output_millis, ref marks, ref keeping, .. } = *about;
         let times = (failed, output_millis);
         let (group, mut subgroup) = (self.count_in(group_of(trace, keeping), times), None);
@@ -172,7 +183,7 @@ impl<'a> ChunkBuilder<'a> {
             self.add_term(Fact::Group(profile));
             subgroup = Some(profile);
         } else if keeping.class == Class::Error {
-            self.note_further_failures(group, trace);
+            self.note_further_failures((group, output_millis), trace, whole);
             let provisional =
                 may_lack_spans.then(|| Provisional::of(trace, kind == Kind::Arriving));
             subgroup = provisional.flatten().map(|it| it.id_in(group));
@@ -209,9 +220,13 @@ impl<'a> ChunkBuilder<'a> {
 
     /// Counts a trace that `failed` and was output at these times, and returns the ID of the `group` as it was admitted.
     fn count_in(&mut self, group: Group, (failed, last_output_millis): (i64, i64)) -> i64 {
-        let known = self.chunk.groups.get(&group.id()).map(|it| it.group.clone());
-        let group = known.unwrap_or_else(|| self.common.admit(group).into());
-        let (id, first_failed, last_failed) = (group.id(), failed, failed);
+        let mut id = group.id();
+        let group = self.chunk.groups.get(&id).map(|it| it.group.clone()).unwrap_or_else(|| {
+            let admitted = self.common.admit(group);
+            id = admitted.id();
+            admitted.into()
+        });
+        let (first_failed, last_failed) = (failed, failed);
         let output_millis = (last_output_millis, last_output_millis);
         let tally = GroupTally {
             group,
@@ -229,12 +244,26 @@ impl<'a> ChunkBuilder<'a> {
         id
     }
 
-    /// Reading the further errors of every trace would cost too much in an incident, so ever fewer of a group's are read.
-    fn note_further_failures(&mut self, group: i64, trace: &Trace) {
+    /// Reading the further errors of every trace would cost too much in an incident, so ever fewer of a group's are read. In
+    /// a large chunk, that count goes on from the chunks before.
+    fn note_further_failures(
+        &mut self,
+        (group, output_millis): (i64, i64),
+        trace: &Trace,
+        whole: &WholeSpans,
+    ) {
+        let (period, counts) = &mut self.recent_traces;
+        if std::mem::replace(period, output_millis / RECENT_MILLIS) != *period {
+            counts.clear();
+        }
+        let recent = *counts.entry(group).and_modify(|it| *it += 1).or_insert(1);
+        let is_small = self.rows() < SMALL_CHUNK_ROWS;
         let tally = self.chunk.groups.get_mut(&group).expect("the trace was counted");
-        if (tally.traces as u64).is_power_of_two() {
+        if recent.is_power_of_two() || is_small && (tally.traces as u64).is_power_of_two() {
             let tenant = tally.group.tenant.clone();
-            tally.add_further_failures(further_failures(trace, &tenant).filter(|&it| it != group));
+            tally.add_further_failures(
+                further_failures(trace, whole, &tenant).filter(|&it| it != group),
+            );
         }
     }
 

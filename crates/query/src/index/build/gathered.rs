@@ -18,6 +18,9 @@ const RECENT_CONTEXTS: usize = 32;
 /// About the memory that a term of a span which was left out takes, here and then in the chunk.
 const TERM_BYTES: usize = 64;
 
+/// A span, with its resource and its scope.
+pub type BareSpan<'a> = (&'a [u8], [&'a Arc<Context>; 2]);
+
 pub struct Gathered {
     pub id: Option<TraceId>,
     bytes: Vec<u8>,
@@ -79,8 +82,7 @@ impl Gathered {
         self.bytes.len()
     }
 
-    /// Each span, with its resource and its scope.
-    pub fn spans(&self) -> impl ExactSizeIterator<Item = (&[u8], [&Arc<Context>; 2])> {
+    pub fn spans(&self) -> impl ExactSizeIterator<Item = BareSpan<'_>> {
         let spans = self.spans.iter();
         spans.map(|(range, places)| {
             (&self.bytes[range.clone()], places.map(|it| &self.contexts[it]))

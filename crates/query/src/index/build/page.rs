@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use super::chunk::{About, Chunk, ChunkBuilder};
 use super::common::{Common, Context};
-use super::gathered::Gathered;
+use super::gathered::{BareSpan, Gathered};
 use super::keeping::Classifier;
 use super::workload::Workload;
 use crate::index::schema::signed;
@@ -73,6 +73,19 @@ fn remarks(page: &StoredPage, gathered: &Gathered) -> Remarks {
     let is_open_ended = is_noted.then(|| notes.as_ref().is_some_and(|it| it.is_open_ended));
     let missing = notes.as_ref().map(|it| it.missing.clone()).unwrap_or_default();
     (Marks { doubts: page.doubts(id), is_open_ended, missing }, notes, page.shard())
+}
+
+fn read_span<'a>(
+    decoder: &Decoder,
+    (bytes, [resource, scope]): BareSpan<'a>,
+    span: &mut Span<'a>,
+) -> Option<()> {
+    decoder.read_bare(
+        bytes,
+        &resource.service,
+        resource.error_tags().chain(scope.error_tags()),
+        span,
+    )
 }
 
 /// One thread's means to make rows.
@@ -267,10 +280,15 @@ impl<'a> Indexer<'a> {
         };
         let mut workload = Workload::new(self.common, gathered);
         let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks, &mut workload);
-        let outlines = self.outlines(section, gathered, &mut workload);
+        let (outlines, skimmed_errors) = self.outlines(section, gathered, &mut workload);
+        let whole = |index| {
+            let place = skimmed_errors.binary_search_by_key(&index, |it| it.0).ok()?;
+            let mut span = Span::default();
+            read_span(&self.decoder, skimmed_errors[place].1, &mut span).map(|()| span)
+        };
         let spans_before = self.spans;
         self.spans += gathered.span_count();
-        let Some(trace) = Trace::new(id, outlines) else { return };
+        let Some(trace) = Trace::of_outlines(id, outlines, &whole) else { return };
         if kind != Kind::Late {
             gathered.contexts.iter().for_each(|it| self.builder.add_context_terms(it));
             gathered.further_terms.iter().for_each(|&it| self.builder.add_terms(&[it]));
@@ -295,39 +313,37 @@ impl<'a> Indexer<'a> {
                 weight_kib: gathered.weight() >> 10,
             },
         };
-        self.builder.add_row(&trace, about);
+        self.builder.add_row(&trace, &whole, about);
     }
 
-    /// Decodes as much of each span as its trace's row needs, and gives the terms of their tags to the builder.
+    /// Decodes as much of each span as its trace's row needs, and gives the terms of their tags to the builder. It also
+    /// returns the error spans that were only skimmed, by their indexes.
     fn outlines<'b>(
         &mut self,
         section: Section,
         gathered: &'b Gathered,
         workload: &mut Workload,
-    ) -> Vec<Span<'b>> {
+    ) -> (Vec<Span<'b>>, Vec<(usize, BareSpan<'b>)>) {
         let (terms, Self { decoder, builder, span_terms, .. }) = (self.common.terms, self);
         // The profile of a slow trace names the peers of its calls.
-        let is_kept_whole =
-            |it: &Span| it.is_error || section == Section::Sampled && it.role() == "client";
-        let (mut span, mut outlines) =
-            (Span::default(), Vec::with_capacity(gathered.spans().len()));
-        for (bytes, [resource, scope]) in gathered.spans() {
+        let is_kept_whole = |it: &Span| section == Section::Sampled && it.role() == "client";
+        let (mut span, mut skimmed_errors) = (Span::default(), Vec::new());
+        let mut outlines = Vec::with_capacity(gathered.spans().len());
+        for bare @ (bytes, [resource, _]) in gathered.spans() {
             span_terms.clear();
-            let skimmed =
-                decoder.skim(bytes, |key, value| span_terms.push(terms.of_tag(key, value)));
-            match skimmed {
+            match decoder.skim(bytes, |key, value| span_terms.push(terms.of_tag(key, value))) {
                 Some(outline) if !is_kept_whole(&outline) => {
+                    if outline.is_error {
+                        workload.add_span(bytes);
+                        skimmed_errors.push((outlines.len(), bare));
+                    }
                     outlines.push(Span { service: resource.service.as_str().into(), ..outline })
                 }
                 _ => {
                     workload.add_span(bytes);
-                    let context = resource.error_tags().chain(scope.error_tags());
-                    if decoder.read_bare(bytes, &resource.service, context, &mut span).is_none() {
-                        continue;
-                    } else if skimmed.is_none() {
-                        span_terms.clear();
-                        span_terms.extend(terms.of_tags(&span));
-                    }
+                    let Some(()) = read_span(decoder, bare, &mut span) else { continue };
+                    span_terms.clear();
+                    span_terms.extend(terms.of_tags(&span));
                     outlines.push(match is_kept_whole(&span) {
                         true => std::mem::take(&mut span),
                         false => span.take_outline(),
@@ -342,7 +358,7 @@ impl<'a> Indexer<'a> {
         if !workload.is_light() {
             *span_terms = Vec::new();
         }
-        outlines
+        (outlines, skimmed_errors)
     }
 
     /// Completes the `marks`, and finds the peers for which a trace has waited in vain. The words for an open end are
