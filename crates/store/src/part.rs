@@ -319,17 +319,34 @@ pub enum Sections {
     Everything,
 }
 
-/// The name of a page, and where it starts and ends in a spool.
-type Spooled = (Path, u64, u64);
+/// Where a reader keeps a page.
+#[derive(Clone, Debug)]
+enum Kept {
+    InMemory(Envelope),
+    /// In this range of its spool.
+    Spooled(Range<u64>),
+}
+
+impl Kept {
+    /// For a `page` with which a part's pages have come to so many `bytes`.
+    fn new(page: Envelope, bytes: usize, spool: &mut SpooledTempFile) -> std::io::Result<Self> {
+        if bytes <= SPOOL_BYTES {
+            return Ok(Self::InMemory(page));
+        }
+        let start = spool.stream_position()?;
+        spool.write_all(&page.bytes())?;
+        Ok(Self::Spooled(start..spool.stream_position()?))
+    }
+}
 
 /// A part whose wanted pages were all found intact.
 #[derive(Debug)]
 pub(crate) struct PartReader {
     name: Path,
-    /// A copy of the separate pages.
+    /// The pages for which it has no memory.
     spool: SpooledTempFile,
-    /// All wanted pages in order: where each lies in `spool`, or `None` for `own_object`.
-    pages: Vec<(Section, Option<Spooled>)>,
+    /// All wanted pages in order, with their names.
+    pages: Vec<(Section, Path, Kept)>,
     own_object: Envelope,
     /// The shared contexts, decompressed.
     pub shared: SpooledTempFile,
@@ -370,7 +387,8 @@ impl PartReader {
         let Some((header, own_object)) = store.get_as(&name, decode).await? else {
             return Ok(None);
         };
-        let (mut spool, mut pages) = (SpooledTempFile::new(SPOOL_BYTES), Vec::new());
+        let (mut spool, mut pages, mut bytes) =
+            (SpooledTempFile::new(0), Vec::<(Section, _, _)>::new(), 0);
         let page_count = header.pages.iter().flatten().count() as u64;
         let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
         let mut has_sampled_expired = false;
@@ -392,16 +410,17 @@ impl PartReader {
                     false => Some(page?),
                 };
                 let Some(page) = page else {
-                    pages.retain(|&(section, _)| !SAMPLED.contains(&(section as usize)));
+                    pages.retain(|&(section, ..)| !SAMPLED.contains(&(section as usize)));
                     has_sampled_expired = true;
                     break 'sections;
                 };
-                let start = spool.stream_position()?;
-                spool.write_all(&page.bytes())?;
                 let name = page_name(plan.window, shard, section as usize, page.checksum());
-                pages.push((section, Some((name, start, spool.stream_position()?))));
+                bytes += page.bytes().len();
+                pages.push((section, name, Kept::new(page, bytes, &mut spool)?));
             }
-            pages.extend((section == Section::Traces).then_some((section, None)));
+            if section == Section::Traces {
+                pages.push((section, name.clone(), Kept::InMemory(own_object.clone())));
+            }
         }
         let (shared, shared_frames) = read_shared(store, (plan.window, shard), &header).await?;
         let Header { counts, part_doubts, loss, format, is_placeholder, .. } = header;
@@ -507,7 +526,7 @@ impl PartReader {
         page: usize,
     ) -> Result<Option<(Section, Path, Envelope)>, StoreError> {
         Ok(match self.pages.get(page).cloned() {
-            Some((section, Some((name, start, end)))) => {
+            Some((section, name, Kept::Spooled(Range { start, end }))) => {
                 let mut bytes = vec![0; (end - start) as usize];
                 self.spool.seek(SeekFrom::Start(start))?;
                 self.spool.read_exact(&mut bytes)?;
@@ -515,9 +534,18 @@ impl PartReader {
                 let object = object.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?;
                 Some((section, name, object))
             }
-            Some((section, None)) => Some((section, self.name.clone(), self.own_object.clone())),
+            Some((section, name, Kept::InMemory(object))) => Some((section, name, object)),
             None => None,
         })
+    }
+
+    /// The size of its wanted pages.
+    pub fn fetched_bytes(&self) -> u64 {
+        let bytes = |(_, _, page): &(_, _, Kept)| match page {
+            Kept::InMemory(object) => object.bytes().len() as u64,
+            Kept::Spooled(range) => range.end - range.start,
+        };
+        self.pages.iter().map(bytes).sum()
     }
 
     pub fn section_of(&self, page: usize) -> Option<Section> {

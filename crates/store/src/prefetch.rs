@@ -25,6 +25,8 @@ const BUCKET_PARTS: usize = 8;
 /// so many bytes together. Each counts as at least so large, which bounds their number.
 const FURTHER_BYTES: u64 = 2 << 20;
 const PART_BYTES_MIN: u64 = 128 << 10;
+/// No part further ahead than this is fetched while its size is unknown.
+const WIDE_PARTS_MAX: usize = 40;
 
 #[derive(Debug)]
 pub(crate) struct Prefetcher {
@@ -35,6 +37,10 @@ pub(crate) struct Prefetcher {
     parts: BTreeMap<(u64, u32), Fetch>,
     /// The sizes of coming parts, by window and shard.
     sizes: BTreeMap<(WindowId, u32), u64>,
+    /// See [`Output::with_wide_prefetch`](crate::Output::with_wide_prefetch).
+    pub wide_bytes: Option<u64>,
+    /// How many parts in a row the reader has found at its first attempt, and the size of the last.
+    streak: (usize, u64),
 }
 
 /// How soon a part is needed.
@@ -50,7 +56,8 @@ type Fetch = MaybeDone<JoinHandle<Option<PartReader>>>;
 impl Prefetcher {
     pub fn new(store: &Store) -> Self {
         let parts_max = if store.folder.is_none() { BUCKET_PARTS } else { 0 };
-        Self { parts_max, decompressed_max: 0, parts: BTreeMap::new(), sizes: BTreeMap::new() }
+        let (decompressed_max, parts, sizes, wide_bytes, streak) = Default::default();
+        Self { parts_max, decompressed_max, parts, sizes, wide_bytes, streak }
     }
 
     /// Makes it one of so many `readers` that divide the output, and may all be in one process.
@@ -60,6 +67,11 @@ impl Prefetcher {
 
     pub fn limit(&mut self, parts_max: usize) {
         self.parts_max = self.parts_max.min(parts_max);
+    }
+
+    /// Learns that the reader has opened this `part`, or has found that it is not written yet.
+    pub fn note_opened(&mut self, part: Option<&PartReader>) {
+        self.streak = part.map_or((0, self.streak.1), |it| (self.streak.0 + 1, it.fetched_bytes()));
     }
 
     /// Learns the sizes of the parts that these `plans` record, and forgets those before the window `from`.
@@ -78,14 +90,28 @@ impl Prefetcher {
     ) {
         let mut previous = std::mem::take(&mut self.parts);
         previous.retain(|_, fetch| !has_failed(fetch));
-        let mut room = FURTHER_BYTES * self.parts_max as u64;
+        let wide_bytes = self.wide_bytes.filter(|_| self.parts_max > 0);
+        let mut room = wide_bytes.unwrap_or(FURTHER_BYTES * self.parts_max as u64);
+        let (streak, last_bytes) = self.streak;
         for (place, (plan, shard)) in coming.enumerate() {
+            let key = (plan.checksum(), shard.index());
             let distance = if place < self.decompressed_max {
                 Distance::Next
             } else if place < self.parts_max {
                 Distance::Near
             } else {
-                let bytes = self.sizes.get(&(plan.window, shard.index()));
+                let known = self.sizes.get(&(plan.window, shard.index()));
+                let guessed =
+                    (wide_bytes.is_some() && place < WIDE_PARTS_MAX).then_some(&last_bytes);
+                // A part of unknown size may not be written yet. To ask for all those at every poll would multiply the requests.
+                if known.is_none()
+                    && guessed.is_some()
+                    && place >= self.parts_max + streak
+                    && !previous.contains_key(&key)
+                {
+                    continue;
+                }
+                let bytes = known.or(guessed);
                 let Some(left) = bytes.and_then(|&it| room.checked_sub(it.max(PART_BYTES_MIN)))
                 else {
                     break;
@@ -93,7 +119,6 @@ impl Prefetcher {
                 room = left;
                 Distance::Far
             };
-            let key = (plan.checksum(), shard.index());
             let start =
                 || maybe_done(spawn(open(store.clone(), plan.clone(), shard, sections, distance)));
             self.parts.insert(key, previous.remove(&key).unwrap_or_else(start));

@@ -183,7 +183,7 @@ impl<'a, 'b> Division<'a, 'b> {
             index.family.sections(),
         ))?;
         let (mut part, mut pages) = (part.context("a part has just been deleted")?, Vec::new());
-        part.for_each_shared_frame(|hash, frame| index.keep_frame(hash, frame))?;
+        part.for_each_shared_frame(|hash, frame| index.keep_frames([(hash, frame)].into_iter()))?;
         while let Some(page) = part.next_page()? {
             let (sender, yields) = mpsc::sync_channel(YIELDS_MAX);
             pages.push((page.section, yields));

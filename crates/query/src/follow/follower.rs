@@ -19,7 +19,7 @@ pub struct Follower<'a> {
     pub index: &'a Index,
     pub writer: Mutex<Writer<'a>>,
     pub stop: &'a Stop<'a>,
-    /// In KiB, for the compressed pages that are being indexed.
+    /// In KiB, for the compressed pages that are being indexed, and then for their rows.
     page_room: Arc<Semaphore>,
 }
 
@@ -59,8 +59,10 @@ impl<'a> Follower<'a> {
         yields: SyncSender<Result<Option<Yield>>>,
     ) -> Job {
         let bytes: usize = page.frames().map(|it| it.1.len()).sum();
+        // The rows of a page that compresses very well are larger than that.
+        let bytes = bytes.max(page.content_bytes() as usize / 5);
         let kib = bytes.min(self.index.common.limits.pages_bytes) >> 10;
         let room = self.app.runtime.block_on(self.page_room.clone().acquire_many_owned(kib as u32));
-        Job { page, skipped, yields, room: room.expect("it is never closed") }
+        Job { page, skipped, yields, room: room.expect("it is never closed").into() }
     }
 }

@@ -40,6 +40,9 @@ use crate::app::{App, Source};
 use crate::freshness::{CatchUp, Freshness};
 use crate::index::{Family, Index, Indexer, Link, Opening, Sharing, merge_late_records};
 
+/// So many pages may wait for the writer, as far as there is memory. Most are small, and would leave threads idle behind a large one.
+const PAGES_PER_THREAD: usize = 8;
+
 /// Returns only if a newer release has upgraded the store. The index would then lack all further traces.
 pub fn run(app: &App) -> anyhow::Error {
     let mut unusable = Vec::new();
@@ -170,7 +173,7 @@ fn run_threads(follower: &Follower, unusable: &[Link]) -> Result<()> {
     let (history, threads) = (*follower.history(), index.common.limits.threads);
     app.runtime.block_on(source.store.check_history(&history))?;
     let ((jobs, open_jobs), (sender, work)) =
-        (mpsc::sync_channel(1), mpsc::sync_channel(threads + 1));
+        (mpsc::sync_channel(1), mpsc::sync_channel(PAGES_PER_THREAD * threads));
     let open_jobs = Mutex::new(open_jobs);
     let division = app.options.divides_indexing.then(|| Division::new(follower));
     thread::scope(|scope| {
@@ -210,7 +213,7 @@ fn index_pages(index: &Index, jobs: &Mutex<Receiver<Job>>) -> Result<()> {
     let mut indexer = Indexer::new(&index.common);
     let next = || jobs.lock().unwrap().recv();
     while let Ok(Job { page, skipped, yields, room: _room }) = next() {
-        page.frames().for_each(|(hash, frame)| index.keep_frame(hash, &frame));
+        index.keep_frames(page.frames());
         let emit = |next| {
             yields.send(Ok(Some(next))).map_err(|_| anyhow::anyhow!("the writer has stopped"))
         };

@@ -187,10 +187,16 @@ impl Reading<'_, '_> {
     }
 
     fn output_from(&self, (window, shard): (WindowId, u32)) -> Output {
-        Output::from_part(self.source.store.clone(), window, shard)
+        let output = Output::from_part(self.source.store.clone(), window, shard)
             .with_sections(self.index.family.sections())
             .with_prefetch_limit(self.index.common.limits.parts_ahead)
-            .with_history(*self.history())
+            .with_history(*self.history());
+        match self.index.family {
+            Family::Errors => {
+                output.with_wide_prefetch(self.index.common.limits.pages_bytes as u64)
+            }
+            Family::Sampled => output,
+        }
     }
 
     /// Has the parts from the `awaited` one on indexed by whichever process is free, until the burst is over. Returns the
@@ -294,7 +300,9 @@ impl Reading<'_, '_> {
     fn hand_out(&mut self, mut part: OpenPart, from: Checkpoint) -> Result<u64> {
         let ((plan, shard, counts), mut position, mut window_bytes) = (part.outline(), 0, 0);
         self.note_part(plan, shard, counts)?;
-        part.for_each_shared_frame(|hash, frame| self.index.keep_frame(hash, frame))?;
+        part.for_each_shared_frame(|hash, frame| {
+            self.index.keep_frames([(hash, frame)].into_iter())
+        })?;
         while let Some(page) = part.next_page()? {
             let (plan, shard, section) = (page.plan().clone(), page.shard(), page.section);
             let mut skipped = page.begins_section.then_some(0);
@@ -313,8 +321,9 @@ impl Reading<'_, '_> {
                 page.frames().map(|it| it.1.len() as u64).sum::<u64>() * u64::from(plan.shards);
             // There is room for all that a usual page yields, so that its thread can go on to the next.
             let (sender, yields) = mpsc::sync_channel(6);
-            self.send(Work::Page { plan, shard, section, yields })?;
-            self.jobs.send(self.job(page, skipped, sender)).or_else(|_| self.stop.check())?;
+            let job = self.job(page, skipped, sender);
+            self.send(Work::Page { plan, shard, section, yields, room: job.room.clone() })?;
+            self.jobs.send(job).or_else(|_| self.stop.check())?;
         }
         Ok(window_bytes)
     }

@@ -21,7 +21,7 @@ pub struct Job {
     pub skipped: Option<u64>,
     /// The last message is `None`, or an error.
     pub yields: SyncSender<Result<Option<Yield>>>,
-    pub room: OwnedSemaphorePermit,
+    pub room: Arc<OwnedSemaphorePermit>,
 }
 
 /// For the thread that writes, in the order of the output.
@@ -31,6 +31,8 @@ pub enum Work {
         shard: u32,
         section: Section,
         yields: Receiver<Result<Option<Yield>>>,
+        /// The page's memory, which its rows keep until they are written.
+        room: Arc<OwnedSemaphorePermit>,
     },
     /// A whole part, which this process or another is indexing.
     Part {

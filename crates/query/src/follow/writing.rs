@@ -33,7 +33,7 @@ impl<'a, 'b> Writing<'a, 'b> {
 
     pub fn take(&mut self, work: Work) -> Result<()> {
         match work {
-            Work::Page { plan, shard, section, yields } => {
+            Work::Page { plan, shard, section, yields, room: _room } => {
                 while let Some(next) = yields.recv()?? {
                     if let Some(stretch) = self.indexer.stretch_of(&plan, section, next) {
                         self.add(&plan, shard, stretch)?;

@@ -102,9 +102,9 @@ impl Index {
         result
     }
 
-    /// Keeps a `compressed` frame of the newest output, for when the store is down.
-    pub fn keep_frame(&self, hash: u64, compressed: &[u8]) {
-        self.backend().recent[self.family as usize].keep(hash, compressed);
+    /// Keeps some compressed `frames` of the newest output, by their hashes, for when the store is down.
+    pub fn keep_frames(&self, frames: impl Iterator<Item = (u64, impl AsRef<[u8]>)>) {
+        self.backend().recent[self.family as usize].keep(frames);
     }
 
     /// The family's share of the disk. Error traces get what the sampled ones leave, which is at least half.

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use etg_store::Disk;
 use foldhash::HashMap;
@@ -30,7 +30,7 @@ pub struct RecentFrames {
 }
 
 struct FrameFile {
-    file: File,
+    file: Arc<File>,
     length: u64,
     counted_bytes: u64,
     /// By the hash of a frame: its offset, its length, and the checksum of this copy.
@@ -42,30 +42,37 @@ impl RecentFrames {
         Self { folder, bytes_max, files: Mutex::default() }
     }
 
-    /// Keeps a `compressed` frame, if there is room.
-    pub fn keep(&self, hash: u64, compressed: &[u8]) {
-        let checksum = xxh3_64(compressed);
-        let files = &mut *self.files.lock().unwrap();
-        if self.append(files, (hash, checksum), compressed).is_err() {
-            files.clear();
+    /// Keeps some compressed `frames`, if there is room.
+    pub fn keep(&self, frames: impl Iterator<Item = (u64, impl AsRef<[u8]>)>) {
+        for (hash, frame) in frames {
+            let (frame, checksum) = (frame.as_ref(), xxh3_64(frame.as_ref()));
+            // Threads write outside of the lock. Whoever reads a frame meanwhile finds that its checksum is wrong.
+            let place = self.reserve((hash, checksum), frame.len());
+            if place.and_then(|(file, offset)| file.write_all_at(frame, offset)).is_err() {
+                self.files.lock().unwrap().clear();
+            }
         }
-        let (disk, bytes) = (Disk::of(&self.folder), |it: &FrameFile| it.counted_bytes);
-        while let total @ 1.. = files.iter().map(bytes).sum::<u64>()
-            && (total > self.bytes_max
-                || disk.is_some_and(|it| !it.has_room_for_index(SPARE_FACTOR * total)))
+        let disk = Disk::of(&self.folder);
+        self.shrink(|total| disk.is_some_and(|it| !it.has_room_for_index(SPARE_FACTOR * total)));
+    }
+
+    /// Closes the oldest files while they are too large together, or while the disk `is_short` for so many bytes.
+    fn shrink(&self, is_short: impl Fn(u64) -> bool) {
+        let mut closed = Vec::new();
+        let files = &mut *self.files.lock().unwrap();
+        while let total @ 1.. = files.iter().map(|it| it.counted_bytes).sum::<u64>()
+            && (total > self.bytes_max || is_short(total))
         {
-            files.pop_front();
+            closed.push(files.pop_front());
         }
     }
 
-    fn append(
-        &self,
-        files: &mut VecDeque<FrameFile>,
-        (hash, checksum): (u64, u64),
-        bytes: &[u8],
-    ) -> io::Result<()> {
+    /// The file and the offset at which a frame of so many `bytes` is to be written.
+    fn reserve(&self, (hash, checksum): (u64, u64), bytes: usize) -> io::Result<(Arc<File>, u64)> {
+        self.shrink(|_| false);
+        let files = &mut *self.files.lock().unwrap();
         if files.back().is_none_or(|it| it.counted_bytes >= self.bytes_max / FILES) {
-            let file = tempfile::tempfile_in(&self.folder)?;
+            let file = tempfile::tempfile_in(&self.folder)?.into();
             files.push_back(FrameFile {
                 file,
                 length: 0,
@@ -74,11 +81,10 @@ impl RecentFrames {
             });
         }
         let last = files.back_mut().expect("there is one");
-        last.file.write_all_at(bytes, last.length)?;
-        last.frames.insert(hash, (last.length, bytes.len(), checksum));
-        last.length += bytes.len() as u64;
-        last.counted_bytes += FRAME_BYTES_MIN.max(bytes.len() as u64);
-        Ok(())
+        last.frames.insert(hash, (last.length, bytes, checksum));
+        last.length += bytes as u64;
+        last.counted_bytes += FRAME_BYTES_MIN.max(bytes as u64);
+        Ok((last.file.clone(), last.length - bytes as u64))
     }
 
     /// The content of a frame, if it is still kept.
@@ -89,7 +95,7 @@ impl RecentFrames {
         let mut bytes = vec![0; length];
         file.read_exact_at(&mut bytes, offset).ok()?;
         drop(files);
-        content_of(&bytes).filter(|_| xxh3_64(&bytes) == checksum)
+        (xxh3_64(&bytes) == checksum).then(|| content_of(&bytes))?
     }
 }
 
@@ -102,7 +108,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let recent = RecentFrames::new(folder.path().into(), 80 * FRAME_BYTES_MIN);
         for hash in 0..1_000u64 {
-            recent.keep(hash, &zstd::bulk::compress(&hash.to_le_bytes(), 1).unwrap());
+            recent
+                .keep([(hash, zstd::bulk::compress(&hash.to_le_bytes(), 1).unwrap())].into_iter());
         }
         let kept = (0..1_000u64).filter(|&it| recent.content(it) == Some(it.to_le_bytes().into()));
         assert!(kept.eq(920..1_000));
