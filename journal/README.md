@@ -158,6 +158,8 @@ was doing other work too. Every answer was right.
 - [The collapse after the loss of a zone](collapse.md): indexes in a file, small windows, learning that gives way, and waves in pieces.
 - [Why collectors took a quarter more CPU with threads](collectors-cpu.md): fewer threads, and buffers for each.
 - [12M spans a second](twelve-million.md): the target on many machines.
+- [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
+- [A slow receiver](slow-receiver.md): it costs more than a dead one, and handing its senders on was not enough.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
 - [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.
