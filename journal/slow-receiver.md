@@ -33,5 +33,6 @@ These are single runs on an overloaded machine. In a model of one Collector, it 
 
 ## A risk that this has shown
 
-[The turnover of connections](moving-senders.md) also moves a sender that has a queue, and then no report tells the next receiver of it. By reading, traces could be partial. No trace had a late span in the run without the patch or in two runs at 12M with
-`--round-robin`, but the faults of those runs made traces wait anyway. The patch has a guard for it.
+[The turnover of connections](moving-senders.md) also moved a sender that had a queue, and then no report told the next receiver of it. By reading, traces could be partial. No trace had a late span in the run without the patch or in two runs at 12M with
+`--round-robin`, but the faults of those runs made traces wait anyway. Such a sender now stays, as whole traces come first.
+That has a price: in the run of 68 s it was probably the turnover that freed the large Collector, which now stays with the slow receiver until its queue is gone.

@@ -60,7 +60,14 @@ impl Turnover {
 
     /// Decides whether to retire a connection that was `admitted_at` this time and has just brought a request. It is one of so many
     /// `open` ones. Outside a drain, that helps only if senders come through a balancer, which `is_balanced` says.
-    pub fn retires(&self, admitted_at: Instant, open: usize, is_balanced: bool) -> bool {
+    ///
+    /// A sender that `has_queue` is moved only by a drain. Nothing else would tell its next receiver that traces must wait for that queue.
+    pub fn retires(
+        &self,
+        (admitted_at, has_queue): (Instant, impl FnOnce() -> bool),
+        open: usize,
+        is_balanced: bool,
+    ) -> bool {
         let now = Instant::now();
         let mut schedule = self.schedule.lock().unwrap();
         let period = ((now - self.started_at) / 3).clamp(PERIOD_MIN, PERIOD_MAX);
@@ -72,7 +79,7 @@ impl Turnover {
             }
             _ => return false,
         };
-        let is_due = schedule.next_at <= now;
+        let is_due = schedule.next_at <= now && (schedule.drain.is_some() || !has_queue());
         if is_due {
             schedule.next_at = schedule.next_at.max(now - BURST) + interval;
         }
@@ -93,6 +100,7 @@ mod tests {
         /// The receivers among which the balancer chooses.
         ready: Vec<usize>,
         is_balanced: bool,
+        has_queues: bool,
         reconnections: usize,
     }
 
@@ -103,6 +111,7 @@ mod tests {
                 senders: vec![(0, Instant::now()); senders],
                 ready: vec![0, 1],
                 is_balanced: true,
+                has_queues: false,
                 reconnections: 0,
             };
             advance(Duration::from_secs(1)).await;
@@ -121,7 +130,11 @@ mod tests {
                 for (receiver, admitted_at) in &mut self.senders[step % 50 * per_step..][..per_step]
                 {
                     let turnover = &self.receivers[*receiver];
-                    if turnover.retires(*admitted_at, open[*receiver], self.is_balanced) {
+                    if turnover.retires(
+                        (*admitted_at, || self.has_queues),
+                        open[*receiver],
+                        self.is_balanced,
+                    ) {
                         self.reconnections += 1;
                         counts[step / 10] += 1;
                         *receiver = self.ready[self.reconnections % self.ready.len()];
@@ -151,6 +164,14 @@ mod tests {
         assert!(fleet.open_at(0) <= 5_500, "{}", fleet.open_at(0));
         advance(3 * PERIOD_MAX).await;
         assert!(fleet.run(20).await <= 30);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_drain_moves_senders_that_have_queues() {
+        let mut fleet = Fleet { has_queues: true, ..Fleet::at_first_receiver(1_000).await };
+        assert_eq!(fleet.run(100).await, 0);
+        fleet.receivers[0].begin_drain(Duration::from_secs(10), 1_000);
+        assert!(fleet.run(10).await >= 100);
     }
 
     #[tokio::test(start_paused = true)]

@@ -276,6 +276,13 @@ impl SenderQueues {
         queued_for.min(state.held_back)
     }
 
+    /// Whether the sender on the connection with this `pace` has a queue.
+    pub fn has_backlog(&self, pace: &Pace) -> bool {
+        let backlogs = &self.state.lock().unwrap().backlogs;
+        let of_group = pace.read_group(|it| Vec::from_iter(it.ids())).unwrap_or_default();
+        pace.connection_track_ids().iter().chain(&of_group).any(|id| backlogs.contains_key(id))
+    }
+
     /// The connection with this `pace` has closed.
     pub fn on_closed(&self, pace: &Pace) {
         let backlogs = &mut self.state.lock().unwrap().backlogs;

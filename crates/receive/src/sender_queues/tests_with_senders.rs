@@ -596,3 +596,14 @@ async fn a_lag_that_wanders_after_an_outage_is_no_draining_queue() {
     }
     assert!(seconds_held <= 20, "{seconds_held}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_has_a_backlog_only_while_its_sender_has_a_queue() {
+    let mut rig = Rig::new(Habits { connections: Connections::One, ..COLLECTOR }, 1);
+    for (requests_per_second, has_backlog) in [(25, false), (60, true), (25, false)] {
+        rig.habits.requests_per_second = requests_per_second;
+        rig.run(30).await;
+        let Process { queues, idle, .. } = &rig.receivers[0];
+        assert_eq!(queues.has_backlog(&idle[0]), has_backlog);
+    }
+}
