@@ -88,11 +88,12 @@ impl Pool {
         self.contexts.get(place as usize)?.as_ref()
     }
 
-    /// The place of these `fields` of one `level`, which `window` uses, unless there is no room for them.
+    /// The place of these `fields` of one `level`, unless there is no room for them. They are used by `window`, which has
+    /// begun at `window_start` in the arena. A rebuilt table begins its first window twice, so only the second tells a copy's age.
     pub fn add(
         &mut self,
         (level, fields): (Level, &[u8]),
-        window: WindowId,
+        (window, window_start): (WindowId, u64),
         arena: &mut Arena,
     ) -> io::Result<Option<u32>> {
         if fields.is_empty() {
@@ -111,7 +112,7 @@ impl Pool {
             });
             if !is_same && reference.is_none() {
                 return Ok(None);
-            } else if let Some(old) = reference.filter(|_| pooled.used_in < window) {
+            } else if let Some(old) = reference.filter(|it| it.extent.start < window_start) {
                 pooled.fields = Reference { extent: arena.append(fields)?, ..old }.encode().into();
             }
             pooled.used_in = window;

@@ -1,6 +1,6 @@
 //! The spans of a [saved row](super::saved_row).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::DecodeError;
 use etg_index::EntryHash;
@@ -47,28 +47,73 @@ pub struct EncodedSpans {
     pub chain_length: u32,
 }
 
+/// Shows `visit` the spans that `kept` has from owned blocks, newest first: as the arena has each, and where. Returns their number.
+fn visit_backwards(
+    spans: &Spans,
+    kept: &Kept,
+    mut visit: impl FnMut(&[u8], u64),
+) -> Result<u32, SpillError> {
+    let (mut chain, mut chunk, mut starts, mut count) = (kept.spans, Vec::new(), Vec::new(), 0);
+    while let Some((first, pushed_at)) = spans.pop_chunk(&mut chain, &mut chunk)? {
+        let mut at = first;
+        while at < chunk.len() {
+            starts.push(at);
+            at += spans.parse(&chunk[at..]).1;
+        }
+        while let Some(at) = starts.pop() {
+            visit(&chunk[at..], pushed_at + (at - first) as u64);
+            chunk.truncate(at);
+            count += 1;
+        }
+        chunk.clear();
+    }
+    Ok(count)
+}
+
+/// Some spans of a row, without their copies. A row that is not large may have any number of those.
+#[derive(Default)]
+struct Distinct {
+    /// As the arena has them.
+    bytes: Vec<u8>,
+    /// For each: the place of the copy that would be output, where that lies in the arena, and where the span is in `bytes`.
+    firsts: BTreeMap<EntryHash, ((StreamId, Position), u64, usize)>,
+    /// As [`EncodedSpans::chain_length`].
+    chain_length: u32,
+}
+
+impl Distinct {
+    /// Those that `kept` has from owned blocks, but for the oldest `skipped`.
+    fn of(spans: &Spans, kept: &Kept, skipped: u32) -> Result<Self, SpillError> {
+        let mut left = match skipped {
+            0 => u32::MAX,
+            _ => visit_backwards(spans, kept, |_, _| ())? - skipped,
+        };
+        let Self { mut bytes, mut firsts, .. } = Self::default();
+        let chain_length = visit_backwards(spans, kept, |encoded, pushed_at| {
+            if left > 0 {
+                let Span { hash, place, .. } = spans.parse(encoded).0;
+                let first = firsts.entry(hash).or_insert_with(|| {
+                    bytes.extend_from_slice(encoded);
+                    (place, pushed_at, bytes.len() - encoded.len())
+                });
+                *first = (place, pushed_at, first.2).min(*first);
+            }
+            left = left.saturating_sub(1);
+        })?;
+        Ok(Self { bytes, firsts, chain_length })
+    }
+}
+
 /// The spans that `kept` has from owned blocks, but for the oldest `skipped`. Of a span's copies among them it has the one
 /// that would be output.
 pub fn encode_spans(spans: &Spans, kept: &Kept, skipped: u32) -> Result<EncodedSpans, SpillError> {
-    let (mut chain, mut chunks, mut found) = (kept.spans, Vec::new(), Vec::new());
-    while let Some((first, chunk_start)) = spans.pop_chunk(&mut chain, &mut chunks)? {
-        let mut at = first;
-        while at < chunks.len() {
-            let (Span { hash, place, .. }, length) = spans.parse(&chunks[at..]);
-            found.push((hash, place, chunk_start + (at - first) as u64, at));
-            at += length;
-        }
-    }
-    let chain_length = found.len() as u32;
-    found.sort_unstable_by_key(|&(_, _, pushed_at, _)| pushed_at);
-    found.drain(..skipped as usize);
-    found.sort_unstable();
-    found.dedup_by_key(|it| it.0);
-    let hashes = found.iter().map(|it| it.0).collect();
-    found.sort_unstable_by_key(|&(_, place, pushed_at, _)| (place, pushed_at));
-    let (mut all, mut before) = (Vec::with_capacity(2 * chunks.len()), [&[][..]; 3]);
-    for (.., at) in found {
-        let (Span { hash, place, mut context, bytes, .. }, _) = spans.parse(&chunks[at..]);
+    let Distinct { bytes: distinct, firsts, chain_length } = Distinct::of(spans, kept, skipped)?;
+    let hashes = firsts.keys().copied().collect();
+    let mut firsts = Vec::from_iter(firsts.into_values());
+    firsts.sort_unstable();
+    let (mut all, mut before) = (Vec::with_capacity(2 * distinct.len()), [&[][..]; 3]);
+    for (place, _, at) in firsts {
+        let (Span { hash, mut context, bytes, .. }, _) = spans.parse(&distinct[at..]);
         for (fields, before) in context.iter_mut().zip(&mut before) {
             if std::mem::replace(before, fields) == *fields && !fields.is_empty() {
                 *fields = AS_BEFORE;
@@ -122,4 +167,38 @@ pub fn has_error(compressed: &[u8], rules: &Rules) -> Result<bool, DecodeError> 
         }
     }
     Ok(false)
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::WindowId;
+    use etg_span::TraceId;
+    use etg_stream::LogicalTime;
+    use etg_table::{BlockId, Row};
+
+    use super::super::buffered::Buffered;
+    use super::*;
+
+    #[test]
+    fn a_row_with_many_copies_is_saved_in_the_memory_for_one_and_reads_back() {
+        let (block, entered) = (BlockId::new(WindowId(1), 0), LogicalTime(0)..LogicalTime(1));
+        let row = Row::pending(TraceId::new(1, 32), block.window(), block, &entered);
+        let [mut kept, mut restored] = [row.clone(), row].map(Kept::new);
+        let mut spans = Spans::new(Format::OtlpProto, 1 << 20);
+        let contexts = [b"one", b"one", b"two"].map(|resource| [&[][..], resource, b"scope"]);
+        for position in (0..3_000).rev() {
+            let (number, place) = (position % 3, (StreamId(0), Position(position)));
+            let span =
+                Span::new(EntryHash(number << 2), place, contexts[number as usize], &[1; 100]);
+            let ids = spans.intern(span.context).unwrap();
+            spans.push(&mut kept.spans, span, ids).unwrap();
+        }
+        assert!(Distinct::of(&spans, &kept, 0).unwrap().bytes.capacity() < 1_000);
+
+        let encoded = encode_spans(&spans, &kept, 0).unwrap();
+        decode_spans(Format::OtlpProto, &encoded.compressed, &mut spans, &mut restored).unwrap();
+        let read = Buffered::read(&spans, &restored, |_| true).unwrap().unwrap();
+        let read = Vec::from_iter(read.iter(&spans).map(|it| (it.place.1.0, it.context)));
+        assert_eq!((encoded.chain_length, read), (3_000, (0..).zip(contexts).collect()));
+    }
 }

@@ -109,13 +109,12 @@ pub struct Spans {
     /// Where the arena ended when each window began.
     window_starts: VecDeque<(WindowId, u64)>,
     pub pool: Pool,
-    window: WindowId,
 }
 
 impl Spans {
     pub fn new(format: Format, memory_bytes: usize) -> Self {
         let (arena, pool) = (Arena::new(memory_bytes), Pool::new(format, memory_bytes));
-        Self { arena, window_starts: VecDeque::new(), pool, window: WindowId(0) }
+        Self { arena, window_starts: VecDeque::new(), pool }
     }
 
     pub fn set_memory(&mut self, bytes: usize) {
@@ -123,7 +122,6 @@ impl Spans {
     }
 
     pub fn begin_window(&mut self, window: WindowId) {
-        self.window = window;
         self.window_starts.push_back((window, self.arena.end()));
     }
 
@@ -156,14 +154,14 @@ impl Spans {
             self.window_starts.pop_front();
         }
         self.arena.forget_before(self.window_starts[0].1);
-        self.pool.forget_before(window, self.window);
+        self.pool.forget_before(window, self.window_starts[self.window_starts.len() - 1].0);
     }
 
     /// Puts `context` into the pool, as far as there is room. The result serves for the current window.
     pub fn intern(&mut self, context: [&[u8]; 3]) -> io::Result<ContextIds> {
-        let mut ids = [0; 3];
+        let (mut ids, window) = ([0; 3], self.window_starts.back().copied().unwrap_or_default());
         for (level, fields) in Level::ALL.into_iter().zip(context) {
-            let place = self.pool.add((level, fields), self.window, &mut self.arena)?;
+            let place = self.pool.add((level, fields), window, &mut self.arena)?;
             ids[level as usize] = place.unwrap_or(INLINE | fields.len() as u32);
         }
         Ok(ContextIds(ids))
@@ -317,6 +315,20 @@ mod tests {
     fn pushes() -> impl Strategy<Value = Vec<(usize, [u8; 3], usize)>> {
         let size = prop_oneof![30 => 0..100usize, 1 => 30_000..70_000usize];
         prop::collection::vec((0..3usize, [0..20u8, 0..60, 0..2], size), 0..6)
+    }
+
+    #[test]
+    fn a_resource_that_a_rebuilt_table_has_met_outlives_the_restored_rows() {
+        let (mut spans, mut chain) = (Spans::new(Format::OtlpProto, 2_000), Extent::default());
+        let (window, context) = (WindowId(9), [&[][..], &[7; 600], &[]]);
+        spans.begin_window(window);
+        spans.intern(context).unwrap();
+        spans.begin_window(window);
+        let span = Span::new(EntryHash(1), (StreamId(1), Position(!1)), context, b"span");
+        let ids = spans.intern(context).unwrap();
+        spans.push(&mut chain, span, ids).unwrap();
+        spans.forget_before(window);
+        assert_eq!(read(&spans, chain), [(1, context.map(Vec::from), b"span".into())]);
     }
 
     proptest! {
