@@ -544,7 +544,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | NG3, NG4 | [With an expired certificate, a new sender is not awaited and a health check is](ng3-who-turns-a-certificate-down.md) | fixed |
 | NG6 | [After an outage, a lag that wanders counts as a draining queue](ng6-wandering-lag-after-an-outage.md) | fixed |
 | NG9, NG10 | [A queue behind a slow link is missed, and scattered clocks pass for one](ng9-slow-link-and-scattered-clocks.md) | NG9 fixed, NG10 open |
-| NH1, NH5, NH7 | [Three fixes have rarer bugs of their own](nh1-costs-of-three-fixes.md) | open |
+| NH1, NH5, NH7 | [Three fixes have rarer bugs of their own](nh1-costs-of-three-fixes.md) | partly fixed |
 | NH2, NH3, NH4, NH6 | [Four small regressions of fixes](nh2-valid-input-was-refused.md) | fixed |
 | NI7 | [A fault's queue is not awaited if its hosts' clock is ahead](ni7-clock-ahead-hides-a-queue.md) | fixed |
 | NK7 | [If the topic grows, a trace's pieces go to different partitions](nk7-pieces-in-several-partitions.md) | fixed |
