@@ -152,6 +152,7 @@ was doing other work too. Every answer was right.
 - [The release build](release-build.md): where its time goes, what was saved, and how the packages are made.
 - [Running the shards](running-the-shards.md): errors grouped by shard, threads, the number of shards, and open windows.
 - [From the plan to the stored part](plan-to-part.md): compression on several threads, publishing in a pipeline, and where a step's time goes at 2M spans/s.
+- [An assembler's CPU time](assemblers-cpu.md): a replay of a run's plans, resources that do not fit the pool, surveys on several threads, and what stands in the way of two floors.
 - [A long incident](long-incident.md): why it fell ever further behind, surveying on other threads, and one bound for all replies that are fetched ahead.
 - [Standbys](standbys.md): what a takeover costs under load, and a second table for each shard.
 - [Our own decoders](own-decoders.md): what users would lose without those for zstd and snappy.
