@@ -245,8 +245,12 @@ impl Source for LogSource {
         Some(bytes)
     }
 
-    fn forget(&self, interval: &Interval) -> bool {
-        self.cache.forget(interval.stream.0, interval.from.offset..interval.until.offset);
+    /// A large segment makes several blocks, one after another. Each but the first begins within it, at a cursor that names its
+    /// writer. A writer never uses a number twice, so a copy from that writer is not stale, and is kept.
+    fn forget(&self, &Interval { stream, from, until }: &Interval) -> bool {
+        let begun = self.cache.header((stream.0, from.offset)).filter(|_| from.skip_bytes > 0);
+        let is_kept = begun.is_some_and(|header| header.id.writer == from.check);
+        self.cache.forget(stream.0, from.offset + u64::from(is_kept)..until.offset);
         true
     }
 

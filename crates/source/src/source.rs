@@ -53,7 +53,7 @@ pub trait Source: Send + Sync {
         None
     }
 
-    /// Drops what that cache has of `interval`, so that it is read from the stream itself. Returns whether
+    /// Drops what that cache has of `interval` and may be stale, so that it is read from the stream itself. Returns whether
     /// there is such a cache.
     fn forget(&self, _interval: &Interval) -> bool {
         false

@@ -14,6 +14,7 @@ use etg_span::{Format, Rules, Secret, TraceKey};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use fastrand::Rng;
 use futures::future::try_join_all;
+use object_store::ObjectStoreExt;
 use object_store::memory::InMemory;
 use tokio::time::Instant;
 
@@ -77,8 +78,16 @@ fn reader_with(log: &Log, open_bytes: usize) -> BlockReader {
 }
 
 async fn index(reader: &BlockReader, until: u64, rules: &Rules) -> Result<NewBlock, SourceError> {
-    let (from, until) = (Cursor::at(0), StreamEnd::at(until));
-    let interval = Interval { stream: StreamId(0), from, until };
+    index_from(reader, Cursor::at(0), until, rules).await
+}
+
+async fn index_from(
+    reader: &BlockReader,
+    from: Cursor,
+    until: u64,
+    rules: &Rules,
+) -> Result<NewBlock, SourceError> {
+    let interval = Interval { stream: StreamId(0), from, until: StreamEnd::at(until) };
     let request =
         IndexRequest { interval, bytes_max: Block::BYTES_MAX, error_bytes_max: 1 << 20, turn: 0 };
     let mut block = None;
@@ -255,6 +264,50 @@ async fn a_thin_sample_finds_its_spans_in_the_records_that_were_opened_for_faile
         }
     }
     assert!(sampled > 10);
+}
+
+/// Writes a segment of 200,000 spans as the first of `log`.
+async fn write_large_segment(log: &Log, seed: u64) {
+    let (mut rng, rules, writer) =
+        (Rng::with_seed(seed), Rules::new(&[]), appender(log, 0, u64::MAX));
+    let append = |_| {
+        let spans = (0..8_000).flat_map(|_| field(2, &field(1, &rng.u128(1..).to_be_bytes())));
+        let record = field(1, &field(2, &Vec::from_iter(spans)));
+        let index = RecordIndex::of(Format::OtlpProto, &record, &rules, SECRET).unwrap();
+        let index = encode_index(&index, &rules).into();
+        writer.append(Request { index, ..compressed(&record, Compression::None) })
+    };
+    try_join_all((0..25).map(append)).await.unwrap();
+    assert_eq!(log.extents().await.unwrap()[0].end, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_indexes_of_a_segment_that_makes_several_blocks_are_fetched_once() {
+    let (log, objects) = in_memory().await;
+    write_large_segment(&log, 1).await;
+    let ((log, requests), rules) = (observed(&objects), Rules::new(&[]));
+    let (reader, mut from, mut blocks) = (reader_of(&log), Cursor::at(0), 0);
+    while from.offset == 0 {
+        from = index_from(&reader, from, 1, &rules).await.unwrap().cached.block.end;
+        blocks += 1;
+    }
+    let bytes = |it: &Verb| if let Verb::Get { bytes } = it { *bytes } else { 0 };
+    let fetched_bytes: u64 = requests.lock().unwrap().iter().map(bytes).sum();
+    assert!(blocks > 1, "the segment is too small for this test");
+    assert!(fetched_bytes < 200_000 * 17, "{fetched_bytes} bytes were fetched for {blocks} blocks");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_block_is_not_made_of_a_deleted_segment_that_had_its_number() {
+    let ((log, objects), rules) = (in_memory().await, Rules::new(&[]));
+    let (stale, fresh) = (reader_of(&log), reader_of(&log));
+    write_large_segment(&log, 1).await;
+    index(&stale, 1, &rules).await.unwrap();
+    objects.delete(&"segments/000/000000000000".into()).await.unwrap();
+    write_large_segment(&log, 2).await;
+    let from = index(&fresh, 1, &rules).await.unwrap().cached.block.end;
+    let next = async |reader| index_from(reader, from, 1, &rules).await.unwrap().cached.block;
+    assert_eq!(next(&stale).await, next(&fresh).await);
 }
 
 /// Each segment has five requests of 700 kB, and each request is pulled by another shard.
