@@ -47,8 +47,9 @@ const PAGES_MIN: usize = 128;
 const RECENT_PAGE_FACTOR: u32 = 4;
 /// So many of a slot's newest segments are recent. A busy receiver writes them in 10 to 20 s.
 const RECENT_SEGMENTS: Offset = 100;
-/// A smaller cache has no room for the large pages of the few seconds over which the shards' pulls are spread.
-const LARGE_PAGES_CACHE_BYTES_MIN: usize = 96 << 20;
+/// A smaller cache has no room for the large pages of the few seconds over which the shards' pulls are spread. A collector with the
+/// default budget has 100 MB.
+const LARGE_PAGES_CACHE_BYTES_MIN: usize = 90_000_000;
 /// A pull that wants so many requests of one block is no search for a few, so the next segments will be wanted too.
 const DENSE_REQUESTS_MIN: usize = 6;
 /// The start of a segment has this size until a header of its slot was read.

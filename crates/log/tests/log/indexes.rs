@@ -310,9 +310,18 @@ async fn a_later_block_is_not_made_of_a_deleted_segment_that_had_its_number() {
     assert_eq!(next(&stale).await, next(&fresh).await);
 }
 
-/// Each segment has five requests of 700 kB, and each request is pulled by another shard.
 #[tokio::test(start_paused = true)]
 async fn the_bodies_of_a_recent_segment_take_one_request_and_an_old_one_is_read_in_part() {
+    check_requests_for_bodies(128 << 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_of_512_mb_has_the_cache_for_fetching_a_recent_segment_in_one_request() {
+    check_requests_for_bodies(100_000_000).await;
+}
+
+/// Each segment has five requests of 700 kB, and each request is pulled by another shard.
+async fn check_requests_for_bodies(cache_bytes: usize) {
     const BODY_BYTES: u32 = 700_000;
     let (log, objects) = in_memory().await;
     let writer = appender(&log, 0, u64::MAX);
@@ -324,7 +333,7 @@ async fn the_bodies_of_a_recent_segment_take_one_request_and_an_old_one_is_read_
     assert_eq!(log.extents().await.unwrap()[0].end, 120);
     let (log, requests) = observed(&objects);
     let mut source = log.source(Ending::Never);
-    source.make_own_cache(128 << 20);
+    source.make_own_cache(cache_bytes);
     let all = Interval { stream: StreamId(0), from: Cursor::at(0), until: StreamEnd::at(120) };
     source.prefetch_indexes(&[all]).await;
     let pull = async |segment, request: u32| {
