@@ -1,7 +1,8 @@
 //! Finds out whether the source answers in time.
 //!
 //! Every assembler pings every collector whose calls are slow, which in a burst is all of them. A request to the bucket for each
-//! would grow with the square of the cluster, so those pings are *shared*.
+//! would grow with the square of the cluster, so those pings are *shared*. Callers compare how long pings take, so a shared one
+//! takes as long as the request that answers it has taken.
 
 use std::time::Duration;
 
@@ -9,14 +10,15 @@ use etg_rpc::protocol::{Answer, CallError};
 use etg_source::SourceError;
 use futures::FutureExt;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// A success answers further shared pings for this long, which is less than the time between two of one caller.
 const SUCCESS_KEPT: Duration = Duration::from_millis(250);
 
-/// When a ping's first request last succeeded, and its second. Each is locked while such a request is under way.
+/// When a ping's first request last succeeded and how long it took, and the same for its second. Each is locked while such a request
+/// is under way.
 #[derive(Default)]
-pub struct SharedPings([Mutex<Option<Instant>>; 2]);
+pub struct SharedPings([Mutex<Option<(Instant, Duration)>>; 2]);
 
 impl SharedPings {
     /// As [`ping`], but with no `request` where another caller's will do.
@@ -27,11 +29,15 @@ impl SharedPings {
     ) -> Result<Answer, CallError> {
         let request = &request;
         let shared = |attempt: usize| async move {
-            let mut succeeded_at = self.0[attempt].lock().await;
-            if succeeded_at.is_none_or(|at| at.elapsed() > SUCCESS_KEPT) {
-                request().await?;
-                *succeeded_at = Some(Instant::now());
+            let (asked_at, mut success) = (Instant::now(), self.0[attempt].lock().await);
+            if let Some((_, time)) = success.filter(|(at, _)| at.elapsed() <= SUCCESS_KEPT) {
+                drop(success);
+                sleep_until(asked_at + time).await;
+                return Ok(());
             }
+            let sent_at = Instant::now();
+            request().await?;
+            *success = Some((Instant::now(), sent_at.elapsed()));
             Ok(())
         };
         ping(limit, shared).await
@@ -69,7 +75,9 @@ mod tests {
             sleep(Duration::from_millis(30)).map(Ok)
         };
         try_join_all((0..50).map(|_| pings.ping(limit, request))).await.unwrap();
-        assert_eq!(requests.get(), 1);
+        let asked_at = Instant::now();
+        pings.ping(limit, request).await.unwrap();
+        assert_eq!((requests.get(), asked_at.elapsed()), (1, Duration::from_millis(30)));
 
         sleep(2 * SUCCESS_KEPT).await;
         assert!(matches!(pings.ping(limit, pending).await, Err(CallError::TimedOut)));

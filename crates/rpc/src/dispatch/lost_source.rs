@@ -10,6 +10,9 @@
 //! between fails one of those, so no collector is blamed for it. Pings bypass the queues of work and are
 //! timed by the collector, so neither its load nor the network between the nodes can make one hang.
 //!
+//! Under load some call is always slow, so every assembler compares all the time. For the pings before, all therefore ask the
+//! same few collectors, which share one request among their callers. Only a ping that hangs is followed by requests of its own.
+//!
 //! Such a collector is a suspect until one of its pings succeeds, and the calls that it has are hedged at
 //! once. With a source that answers in milliseconds, all this takes 0.3 s, as it does for a dead collector.
 
@@ -47,16 +50,16 @@ pub async fn watch(collectors: &Peers) -> Infallible {
         if doubtful.is_empty() || collectors.count() == 1 {
             continue;
         }
-        compare(collectors, doubtful, round).await;
-        round += 1;
+        // Other collectors are compared with only after a round in which the usual ones were slow.
+        round = if compare(collectors, doubtful, round).await { 0 } else { round + 1 };
         sleep_until(next_round).await;
     }
 }
 
 /// Pings the `doubtful` collectors. As soon as a ping begins to hang, all others are pinged too: they may be behind
-/// the same link, and should not each cost a call its time.
-async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) {
-    let before = quickest_ping(collectors, round).await;
+/// the same link, and should not each cost a call its time. Returns whether the collectors of this `round` were quick.
+async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) -> bool {
+    let before = quickest_ping(collectors, Call::SharedPing, round).await;
     let limit = collectors.probe_limit().max(before.unwrap_or_default() * HANG_FACTOR);
     doubtful.retain(|&node| before.is_some() || collectors.has_lost_source(node));
     let (lost, slow) = doubtful.iter().partition(|&&node| collectors.has_lost_source(node));
@@ -68,6 +71,7 @@ async fn compare(collectors: &Peers, mut doubtful: Vec<usize>, round: usize) {
         }
     };
     join(judge(collectors, lost, limit, round), slow_and_others).await;
+    before.is_some_and(|before| before * HANG_FACTOR <= collectors.probe_limit())
 }
 
 /// Pings `nodes`, and records which have lost their source. Others must just have pinged well within `limit`.
@@ -83,7 +87,9 @@ async fn judge(collectors: &Peers, nodes: Vec<usize>, limit: Duration, round: us
         }
     }
     let is_proven = !hanging.is_empty()
-        && quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit);
+        && quickest_ping(collectors, Call::Ping, round)
+            .await
+            .is_some_and(|after| after * HANG_FACTOR <= limit);
     for node in hanging.into_iter().filter(|_| is_proven) {
         warn!(
             peer = node,
@@ -100,8 +106,12 @@ pub fn give_up_on(collectors: &Peers, node: usize) {
     collectors.found_cut_off.notify_waiters();
 }
 
-/// How long the quickest of a few collectors takes to ping. Each round asks others.
-async fn quickest_ping(collectors: &Peers, round: usize) -> Option<Duration> {
+/// How long the quickest of a few collectors takes to ping. Each `round` has other ones.
+async fn quickest_ping(
+    collectors: &Peers,
+    kind: fn(Duration) -> Call,
+    round: usize,
+) -> Option<Duration> {
     let trusted = Vec::from_iter((0..collectors.count()).filter(|&it| !collectors.is_suspect(it)));
     let count = trusted.len().min(OTHERS_AT_ONCE);
     if count == 0 {
@@ -109,7 +119,7 @@ async fn quickest_ping(collectors: &Peers, round: usize) -> Option<Duration> {
     }
     let others = (0..count).map(|it| trusted[(round + it * trusted.len() / count) % trusted.len()]);
     let started = Instant::now();
-    let pings = others.map(|node| Box::pin(ping(collectors, node, Call::Ping, OTHERS_TIME_MAX)));
+    let pings = others.map(|node| Box::pin(ping(collectors, node, kind, OTHERS_TIME_MAX)));
     select_ok(pings).await.ok().map(|_| started.elapsed())
 }
 
@@ -125,5 +135,69 @@ async fn ping(
         Ok(Ok(Answer::Pinged)) => Ok(()),
         Ok(Err(error)) => Err(error),
         _ => Err(CallError::Unreachable("it does not answer a ping".into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::{Arc, Mutex};
+
+    use async_trait::async_trait;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::Node;
+
+    /// Which collector has got each ping, and whether that was shared.
+    type Pings = Arc<Mutex<BTreeSet<(usize, bool)>>>;
+
+    struct Collector {
+        number: usize,
+        is_cut_off: bool,
+        pings: Pings,
+    }
+
+    #[async_trait]
+    impl Node for Collector {
+        async fn call(&self, call: Call) -> Result<Answer, CallError> {
+            let (Call::Ping(limit) | Call::SharedPing(limit)) = call else { unreachable!() };
+            self.pings.lock().unwrap().insert((self.number, matches!(call, Call::SharedPing(_))));
+            sleep(if self.is_cut_off { limit } else { Duration::from_millis(25) }).await;
+            if self.is_cut_off { Err(CallError::TimedOut) } else { Ok(Answer::Pinged) }
+        }
+    }
+
+    /// Watches twelve collectors for 5 s, in which all calls to the first are slow.
+    async fn watched(cut_off: &[usize]) -> (Peers, Pings) {
+        let pings = Pings::default();
+        let node = |number| {
+            let is_cut_off = cut_off.contains(&number);
+            Arc::new(Collector { number, is_cut_off, pings: pings.clone() }) as Arc<dyn Node>
+        };
+        let nodes = (0..12).map(node).collect();
+        let collectors = Peers::new("collector", nodes, Duration::from_millis(300));
+        let be_slow = async {
+            loop {
+                collectors.mark_slow(0);
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        _ = timeout(Duration::from_secs(5), join(watch(&collectors), be_slow)).await;
+        (collectors, pings)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_busy_collector_costs_only_shared_pings_at_the_same_few() {
+        let (collectors, pings) = watched(&[]).await;
+        assert_eq!(*pings.lock().unwrap(), [(0, true), (4, true), (8, true)].into());
+        assert!(!collectors.has_lost_source(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_is_found_if_all_of_those_few_are_cut_off() {
+        let (collectors, _) = watched(&[0, 4, 8]).await;
+        let lost = Vec::from_iter((0..12).filter(|&it| collectors.has_lost_source(it)));
+        assert_eq!(lost, [0, 4, 8]);
     }
 }

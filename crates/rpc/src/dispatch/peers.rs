@@ -397,8 +397,7 @@ impl Peers {
         attempt.record_answer();
         // That includes the first regular probe, so that a ping hangs no later than a probe would.
         if attempt.started.elapsed() > self.silence() / 4 {
-            self.states.lock().unwrap()[attempt.node].is_slow = true;
-            self.found_slow.notify_one();
+            self.mark_slow(attempt.node);
         }
     }
 
@@ -624,6 +623,11 @@ impl Peers {
 
     pub(super) fn set_lost_source(&self, node: usize, has_lost_source: bool) {
         self.states.lock().unwrap()[node].has_lost_source = has_lost_source;
+    }
+
+    pub(super) fn mark_slow(&self, node: usize) {
+        self.states.lock().unwrap()[node].is_slow = true;
+        self.found_slow.notify_one();
     }
 
     /// Whether a call to `node` has been slow since this was last asked.
