@@ -158,6 +158,7 @@ was doing other work too. Every answer was right.
 - [Our own decoders](own-decoders.md): what users would lose without those for zstd and snappy.
 - [The collapse after the loss of a zone](collapse.md): indexes in a file, small windows, learning that gives way, and waves in pieces.
 - [Why collectors took a quarter more CPU with threads](collectors-cpu.md): fewer threads, and buffers for each.
+- [Receivers that answer pulls](receivers-answer-pulls.md), and few large nodes: both are cheaper, and both make traces wait longer. Also fewer reads and pings.
 - [12M spans a second](twelve-million.md): the target on many machines.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
 - [A slow receiver](slow-receiver.md): it costs more than a dead one, and handing its senders on was not enough.

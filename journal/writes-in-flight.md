@@ -26,7 +26,7 @@ Slots and overlapping writes are 0.1 s quicker at the same price. The last was c
 - **Overlapping writes** leave segments beyond a hole when a receiver dies. Those were never acknowledged, and their senders have sent them elsewhere. A successor that fills the hole an hour later makes them readable, long after their traces were output.
   So such a slot must be retired. A fenced writer can also reach several numbers beyond its successor's first, so the successor must check that many segments against the floors.
 
-At 2M spans/s the model's price is $779 with nine receivers, as before, $625 with six and $335 with three. With three, the longest lag is 1.4 s in place of 0.7 s. **So the number of receivers sets the bill, and not the way of writing.**
+At 2M spans/s the model's price is $779 with nine receivers, as before, $625 with six and $335 with three. With three, the longest lag is 1.4 s in place of 0.7 s. **So the number of receivers sets the bill, and not the way of writing.** [A real cluster](receivers-answer-pulls.md#wrong-guesses) saved far less.
 
 ## A bucket that takes a second
 
