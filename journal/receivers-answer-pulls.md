@@ -48,12 +48,13 @@ In the first run with own pulls, the machine's cores waited 50 s in all for its 
 | Floors of assemblers | 4.29 | 3.32 | 4.09 |
 | Dollars a month for a million spans/s | 3,303 | 2,702 | 2,823 |
 
-**The cost of a receiver's death was not measured.** One pair of runs at 200,000 spans/s, with and without own pulls, had too little CPU: the senders fell over 70 s behind, and neither had any output 45 s after the traffic.
+**A receiver's death cost no more with own pulls**, as the wait for senders hides the reading. In one pair of runs of the incident at 100,000 spans/s on a busy machine, one of six receivers was killed. The longest wait was then 37.1 s with plain collectors and 37.3 s with own pulls, and both answers were right.
+An earlier pair at twice that rate had too little CPU: the senders fell over 70 s behind, and neither had any output 45 s after the traffic.
 
 - **At 512 MB it cannot work.** A receiver's 222,000 spans/s take 200 MB for 9 s as gzip, and 1.3 GB inflated. The prototype gave the memory to inflated requests first, so segments found no room, and were read back by a collector with a tiny cache.
   Keeping only gzip would save the reads, which are 5% of the bill, and no inflation. That was not built.
 - **With ample memory it saves half a floor and 6% of the bill**, and a few tenths of a second. But it takes 8 GB for each million spans/s.
-- **Collectors cannot shrink.** Whenever windows are over 3 s behind, as after any fault of a receiver, the inflated requests are gone. So a backlog needs as many as before.
+- **Collectors cannot shrink.** Whenever windows are over 3 s behind, the inflated requests are gone. So a backlog needs as many as before.
 - **A receiver needs the nodes' certificate**, which [it was denied on purpose](calls-for-news.md#how-a-call-travels).
 
 It is worth finishing if CPU or the bill come to matter more than half a second. Six or nine receivers of 3 GB might have both the short acknowledgements and the single inflation, and were not tried.
