@@ -15,6 +15,7 @@ The page's snapshots already have a held trace's spans. The hard part is to send
 | **The table records the hashes of each piece's new spans, and marks those spans in later output** | Chosen. It takes 8 bytes a span. The exporter's whole state is a range of windows in its checkpoint, so handovers and retries need nothing new |
 
 A span is left out only if the export has passed the trace's first piece. All that lies before a checkpoint was accepted, or is kept to be sent again. After a part that was given up, or a skip by retention, the range begins anew, and such traces are sent whole.
+The same reading found that a piece could be refused, and be deleted from the backlog after its trace had been sent without its spans. The export now goes back to that place.
 An exporter that loses the flag still sends the pieces in its backlog, since it has left their spans out of what followed.
 
 ## How the table knows
@@ -36,7 +37,8 @@ Only that of a quiet trace, or of one that has grown for 10 s. A small cluster a
 **Wrong guesses.** At first a piece was due with any span that came 10 s after the last piece. The callee of each timeout then had its trace pulled ahead and stored once more, six seconds before the release. Now a trace must also have been growing for a reach.
 And large traces got pieces of their owned blocks only, as their snapshots do. The simulation showed that a span could then wait two reaches and the 10 s.
 
-**The tenant** of a trace is that of its first error by start time, which may come after the first piece. Sending the trace whole to the new tenant would repeat spans and show them to two teams, so the first piece settles it.
+**The tenant** of a trace is that of its first error by start time, which may come after the first piece. At first that piece settled it. An independent reading objected that one exporter's flag then changed the groups, the alerts and what other exporters do.
+Now the trace only notes the change, and an exporter that names tenants sends it whole to the new one.
 
 ## Tests
 

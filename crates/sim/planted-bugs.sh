@@ -1098,5 +1098,5 @@ file=table/src/row.rs plant only-snapshots-are-pieces a_trace_that_is_held_alrea
     'self.gets_a_piece(window, findings)' 'false'
 file=assembler/src/table/examining.rs plant piece-repeats-the-sampled-trace a_piece_leaves_out_what_a_sampled \
     'is_early_piece && !has_unsent_spans' 'false'
-file=assembler/src/table/examining.rs plant release-changes-the-tenant all_of_a_trace_goes_to_the_tenant \
-    'pieces.tenant.clone()' 'self.tenant(spans, kept, is_large).await?'
+file=table/src/early.rs plant change-of-tenant-is-not-noted a_trace_says_that_its_pieces_had_another_tenant \
+    'self.tenant.as_ref() != Some(&notes.tenant)' 'false'

@@ -41,6 +41,9 @@ pub struct TraceNotes {
     /// If it has had such pieces before: the window of the first. The part marks the spans that they had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_piece_in: Option<WindowId>,
+    /// One of those pieces had another tenant, so an exporter that names tenants sends all its spans.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_changed_tenant: bool,
     /// What exporters do with it. A late record has this note and those below it.
     #[serde(skip_serializing_if = "Export::is_plain")]
     pub export: Export,

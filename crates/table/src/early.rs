@@ -10,9 +10,9 @@
 //! # Invariants
 //!
 //! 1. **Only a span that a piece has had is in [`Pieces`].** The part that has a piece also has its record.
-//! 2. **Pieces change no release.** They only settle a trace's tenant, as all of it must go to one.
+//! 2. **Pieces change no release**, and no trace's tenant.
 
-use etg_core::{Tenant, WindowId};
+use etg_core::{Tenant, TraceNotes, WindowId};
 use etg_index::EntryHash;
 use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
@@ -25,13 +25,13 @@ pub(crate) const GROWING_MILLIS: u64 = 10_000;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pieces {
     /// The window of the first.
-    pub first_in: WindowId,
+    first_in: WindowId,
     /// How far the streams were indexed at the last.
     pub last_at: LogicalTime,
     /// The [`Findings::spans`](crate::Findings::spans) of the last.
     pub spans: u32,
-    /// The tenant of all.
-    pub tenant: Tenant,
+    /// Their tenant, unless they differ in that. A span that comes later can change it.
+    tenant: Option<Tenant>,
     /// The hashes of their spans, sorted. The record of a piece has only those that were new.
     hashes: Vec<[u8; 8]>,
 }
@@ -41,7 +41,13 @@ impl Pieces {
     pub fn new(plan: &etg_core::Plan, spans: u32, tenant: Tenant, hashes: &[EntryHash]) -> Self {
         let mut hashes = Vec::from_iter(hashes.iter().map(|it| it.0.to_le_bytes()));
         hashes.sort_unstable();
-        Self { first_in: plan.window, last_at: plan.indexed_until, spans, tenant, hashes }
+        Self {
+            first_in: plan.window,
+            last_at: plan.indexed_until,
+            spans,
+            tenant: Some(tenant),
+            hashes,
+        }
     }
 
     /// Adds itself to the `others` of its trace. The order does not matter.
@@ -50,10 +56,17 @@ impl Pieces {
         others.first_in = others.first_in.min(self.first_in);
         others.last_at = others.last_at.max(self.last_at);
         others.spans = others.spans.max(self.spans);
+        others.tenant.take_if(|it| self.tenant.as_ref() != Some(it));
         others.hashes.append(&mut self.hashes);
         // A stable sort merges the two runs.
         others.hashes.sort();
         others.hashes.dedup();
+    }
+
+    /// Adds what exporters must know of them to the `notes` of a later piece, or of the trace itself.
+    pub fn add_to(&self, notes: &mut TraceNotes) {
+        notes.first_piece_in = Some(self.first_in);
+        notes.has_changed_tenant = self.tenant.as_ref() != Some(&notes.tenant);
     }
 
     /// Whether one of them has had the span with this `hash`.
@@ -64,6 +77,8 @@ impl Pieces {
 
     /// About the memory that it takes in a box.
     pub(crate) fn boxed_bytes(&self) -> usize {
-        size_of::<Self>() + 8 * self.hashes.capacity() + self.tenant.heap_bytes()
+        size_of::<Self>()
+            + 8 * self.hashes.capacity()
+            + self.tenant.as_ref().map_or(0, Tenant::heap_bytes)
     }
 }

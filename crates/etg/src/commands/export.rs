@@ -104,7 +104,7 @@ impl SelectionFlags {
         let condition = condition
             .transpose()
             .map_err(|problem| anyhow!("--where cannot be read: {problem}"))?;
-        Ok(Selection { classes, condition: condition.map(Into::into), is_early: false })
+        Ok(Selection { classes, condition: condition.map(Into::into), ..Selection::default() })
     }
 }
 
@@ -373,6 +373,7 @@ impl OtlpArgs {
         let mut selection = self.selection.selection()?;
         // A sampled trace has no snapshots.
         selection.is_early = self.early && selection.classes != Classes::Sampled;
+        selection.names_tenants = self.tenant_header.is_some();
         Ok(otlp::Settings {
             name: self
                 .name

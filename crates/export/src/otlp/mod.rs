@@ -54,7 +54,7 @@ pub use self::variables::Variable;
 use crate::claim::{Claim, Identity};
 use crate::loss::Loss;
 use crate::position::Position;
-use crate::reading::{BATCH_BYTES, Batch, Batches, Sizes, Source, read_again};
+use crate::reading::{BATCH_BYTES, Batch, Batches, Reread, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
 use crate::trace::ExportedTrace;
@@ -100,6 +100,8 @@ struct Exporter<'a> {
     /// Whether the last batch had all that the store held.
     is_caught_up: bool,
     backlog_rests_until: Instant,
+    /// It has [gone back](Self::go_back_to), so the batches that were read ahead are void.
+    has_gone_back: bool,
 }
 
 impl Settings {
@@ -240,7 +242,6 @@ async fn export(
     let progress = Progress { target, ..saved };
     let set_aside =
         &set_aside::Queue::open(store, &exporter, *share, registration.log.clone()).await?;
-    let second_delivery = delivery.beside();
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -255,19 +256,25 @@ async fn export(
         set_aside,
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
+        has_gone_back: false,
     };
     exporter.save().await?;
-    let is_over = Cell::new(false);
-    let (has_ended, ()) = tokio::try_join!(
-        exporter.follow(client).inspect(|_| is_over.set(true)),
-        set_aside.keep_retrying(second_delivery, job, &is_over),
-    )?;
-    if !has_ended {
-        return Ok(Ended::GivenUp);
+    loop {
+        let (is_over, second_delivery) = (Cell::new(false), exporter.delivery.beside());
+        let (has_ended, ()) = tokio::try_join!(
+            exporter.follow(client.clone()).inspect(|_| is_over.set(true)),
+            set_aside.keep_retrying(second_delivery, job, &is_over),
+        )?;
+        if !has_ended {
+            return Ok(Ended::GivenUp);
+        }
+        // The share that this one was cut from may have set more aside before it stopped.
+        exporter.set_aside.list().await?;
+        exporter.finish(patience).await?;
+        if !std::mem::take(&mut exporter.has_gone_back) {
+            break;
+        }
     }
-    // The share that this one was cut from may have set more aside before it stopped.
-    exporter.set_aside.list().await?;
-    exporter.finish(patience).await?;
     let mut losses = losses.lock().unwrap();
     losses.has_any |= exporter.progress.has_losses;
     losses.has_rejections |= exporter.progress.has_rejections;
@@ -294,8 +301,12 @@ impl Exporter<'_> {
         let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
         let by_tenant = client.names_tenants();
         let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes, by_tenant);
-        let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
-        let mut in_flight = InFlight::new(batches, client, health.clone());
+        let start = |position| {
+            let batches = Batches::start(source, (position, sizes), health, encode);
+            InFlight::new(batches, client.clone(), health.clone())
+        };
+        let mut in_flight = start(self.progress.position);
+        self.delivery.is_ending = false;
         while !self.job.is_given_up() || in_flight.drains() {
             let Entry { ready, attempts, is_overtaken, .. } =
                 in_flight.next(self.delivery.allowed_bytes()).await?;
@@ -331,6 +342,9 @@ impl Exporter<'_> {
                 sleep(rest).await;
             }
             self.retry_for_a_turn().await?;
+            if std::mem::take(&mut self.has_gone_back) {
+                in_flight = start(self.progress.position);
+            }
         }
         self.save().await.map(|()| false)
     }
@@ -435,7 +449,7 @@ impl Exporter<'_> {
                 sleep(backoff(pass, patience / 4)).await;
             }
         }
-        let spans = self.waiting_spans();
+        let spans = if self.has_gone_back { 0 } else { self.waiting_spans() };
         self.progress.backlog.shrink();
         self.save().await?;
         match spans {
@@ -451,7 +465,12 @@ impl Exporter<'_> {
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
     async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
         let range = (stretch.start..stretch.end, self.progress.position);
-        let (traces, goes_on_at) = read_again(&self.job.source, range, self.sizes).await?;
+        let Reread { traces, goes_on_at, may_lack_pieces } =
+            read_again(&self.job.source, range, self.sizes).await?;
+        if may_lack_pieces {
+            self.go_back_to(stretch);
+            return Ok(Tally::default());
+        }
         let request = Request::of(&traces, stretch.spans_before);
         let read = request.as_ref().map_or(0, Request::span_count);
         let (backlog, spans) = (&mut self.progress.backlog, stretch.spans.saturating_sub(read));
@@ -471,6 +490,20 @@ impl Exporter<'_> {
         let Some(request) = request else { return Ok(Tally::default()) };
         let requests = self.delivery.divide(&request, Vec::new());
         self.deliver(&request, requests, Origin::Backlog(stretch.failures)).await
+    }
+
+    /// Reads the output anew from a `stretch` of the backlog on. The follower then finds what is missing there, counts that, and sends
+    /// the traces whole that were held at that place.
+    fn go_back_to(&mut self, stretch: Stretch) {
+        warn!(
+            "the export goes back to {}, as early pieces are gone that were not accepted",
+            stretch.start
+        );
+        let Progress { position, backlog, .. } = &mut self.progress;
+        backlog.forget_after(stretch.start);
+        (position.checkpoint, position.passed, position.output_before_min) =
+            (stretch.start, None, 0);
+        (self.has_gone_back, self.is_caught_up) = (true, false);
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {

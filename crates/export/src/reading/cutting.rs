@@ -213,7 +213,8 @@ impl Cutter<'_> {
             Section::Arriving if !self.early.sends(notes, window) => Course::LeftOut,
             _ => self.courses.of(id, section, notes),
         };
-        let has_had_pieces = self.early.has_had_pieces(notes, window);
+        let went_elsewhere = notes.has_changed_tenant && self.source.router.selection.names_tenants;
+        let has_had_pieces = self.early.has_had_pieces(notes, window) && !went_elsewhere;
         Ok(Trace { id, threshold, course, has_had_pieces })
     }
 

@@ -184,13 +184,21 @@ impl Follower {
     }
 }
 
-/// Reads the first batch of a `range` of the output that was read before, without what retention has deleted
-/// since. Returns the traces, and where the range goes on if it does.
+/// The first batch of a range of the output that was read before.
+pub struct Reread {
+    pub traces: Vec<ExportedTrace>,
+    /// Where the range goes on, if it does.
+    pub goes_on_at: Option<Checkpoint>,
+    /// Early pieces may be gone from it, whose spans the export may have left out of later output.
+    pub may_lack_pieces: bool,
+}
+
+/// Reads the first batch of a `range` again, without what retention has deleted since.
 pub async fn read_again(
     source: &Source,
     (range, Position { history, sampled, early, .. }): (Range<Checkpoint>, Position),
     sizes: Sizes,
-) -> Result<(Vec<ExportedTrace>, Option<Checkpoint>), StoreError> {
+) -> Result<Reread, StoreError> {
     let Checkpoint { window, shard, .. } = range.start;
     let is_one_part = (window, shard) == (range.end.window, range.end.shard);
     let open = if is_one_part { Output::of_part } else { Output::from_part };
@@ -198,7 +206,8 @@ pub async fn read_again(
     let mut reader =
         Reader::new(source, output, (range.start, history, sampled, early), sizes.piece_bytes);
     let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
-    loop {
+    let mut has_expired = false;
+    let goes_on_at = loop {
         let next = retry_while_unavailable(async || match reader.next().await? {
             // What was read before is not there now. Retention has deleted it, or it is lost.
             Next::Pending if reader.awaited() < range.end => {
@@ -210,22 +219,25 @@ pub async fn read_again(
         match next.await {
             Ok(Next::Page(mut trace)) if trace.start < range.end => {
                 if bytes >= sizes.batch_bytes {
-                    return Ok((traces, Some(trace.start)));
+                    break Some(trace.start);
                 }
                 bytes += sizes.added_by(&trace, &mut contexts);
                 trace.truncate(range.end);
                 let end = trace.end();
                 traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
                 if end == range.end {
-                    return Ok((traces, None));
+                    break None;
                 }
             }
-            Ok(_) => return Ok((traces, None)),
+            Ok(_) => break None,
             Err(StoreError::Expired { low_watermark: window, .. }) => {
                 let kept = Checkpoint { window, ..Checkpoint::default() };
-                return Ok((traces, Some(kept).filter(|&kept| kept < range.end)));
+                has_expired = true;
+                break Some(kept).filter(|&kept| kept < range.end);
             }
             Err(error) => return Err(error),
         }
-    }
+    };
+    let may_lack_pieces = early.sends_pieces_of(window) && (has_expired || reader.early != early);
+    Ok(Reread { traces, goes_on_at, may_lack_pieces })
 }

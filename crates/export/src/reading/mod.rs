@@ -22,7 +22,7 @@ use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 use tokio::sync::Semaphore;
 
 pub use self::batches::{Batches, Ready};
-pub use self::follower::{Batch, read_again};
+pub use self::follower::{Batch, Reread, read_again};
 pub use self::reader::Reader;
 use crate::contexts::SharedSize;
 use crate::count::Count;

@@ -39,6 +39,8 @@ pub struct Selection {
     pub condition: Option<Arc<SpanCondition>>,
     /// Whether to send the spans of held traces before those are released. That changes only when spans are sent, and not which.
     pub is_early: bool,
+    /// Whether each tenant's traces go to a place of their own.
+    pub names_tenants: bool,
 }
 
 /// What an exporter does with a trace or a late record.

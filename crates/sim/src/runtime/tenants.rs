@@ -10,7 +10,7 @@ use crate::world::{service_of, to_lines};
 /// Takes note of the `page` that was just read from `output`.
 pub fn note(sim: &Sim, output: &Output, page: &[u8]) {
     let world = &sim.scenario.world;
-    if world.sdk_traffic.is_none() || world.format == Format::Lines {
+    if world.sdk_traffic.is_none() || world.format == Format::Lines || output.is_arriving() {
         return;
     }
     let (window, is_late) = (output.current_part().0.window, output.is_late());
@@ -27,11 +27,8 @@ pub fn note(sim: &Sim, output: &Output, page: &[u8]) {
             Some(last) => last.first_span = span.min(last.first_span.clone()),
             None => {
                 let notes = output.notes(id).unwrap_or_default();
-                if output.is_arriving() && !notes.is_early_piece {
-                    continue;
-                }
                 let tenant = (!notes.tenant.is_none()).then(|| notes.tenant.to_string());
-                let output_in = notes.output_in.or(notes.first_piece_in);
+                let output_in = notes.output_in;
                 routed.push(Routed { id, window, is_late, tenant, output_in, first_span: span });
             }
         }

@@ -85,10 +85,12 @@ fn a_piece_leaves_out_what_a_sampled_trace_has_had() {
 
 /// Its root fails too, in another tenant, and comes last.
 #[test]
-fn all_of_a_trace_goes_to_the_tenant_of_its_first_piece() {
+fn a_trace_says_that_its_pieces_had_another_tenant() {
     let root = failed_root(30.0).lasts(29.5).of_team(1);
     let spans = [root, step(2.0).failed().lasts(0.1).of_team(2)];
     let record = early().sdk_trace(&spans).true_clocks().check();
-    let tenants = Vec::from_iter(record.routed.iter().map(|it| it.tenant.as_deref().unwrap()));
-    assert_eq!(tenants, ["team-2"; 2]);
+    let notes = record.offers.iter().flatten().map(|it| &it.notes);
+    let sent = notes.filter(|it| it.is_early_piece || it.first_piece_in.is_some());
+    let tenants = Vec::from_iter(sent.map(|it| (it.tenant.name(), it.has_changed_tenant)));
+    assert_eq!(tenants, [("team-2", false), ("team-1", true)]);
 }

@@ -118,6 +118,59 @@ fn pieces_that_were_refused_are_sent_although_the_rest_has_left_their_spans_out(
 }
 
 #[test]
+fn a_trace_is_sent_whole_if_retention_has_deleted_a_piece_that_was_refused() {
+    let is_mended = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let accepts = is_mended.clone();
+    let receiver = Receiver::start(move |_, _| match accepts.load(SeqCst) {
+        true => Answer::Accept,
+        false => Answer::Invalid,
+    });
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h --retain 1s"));
+    let mut exporter = export(&world, &receiver, "grpc", "--early");
+    send(&world, 0, &timeout(1, "bank"));
+    exporter.runs_until("the piece", || !receiver.calls().is_empty());
+    let parts = world.stored("part");
+    world.etg("export release --store store otlp-grpc").succeeds();
+    let mut others = 2..;
+    exporter.runs_until("the deletion of the piece", || {
+        send(&world, 0, &[exception(others.next().unwrap())]);
+        linger(1);
+        parts.iter().all(|it| !it.exists())
+    });
+    // Retention waits for the exporter again, so that it does not miss the release.
+    fs::remove_file(world.path("store/exports/grpc/released")).unwrap();
+    send(&world, 0, &[callee(1)]);
+    is_mended.store(true, SeqCst);
+    exporter.runs_until("the whole trace", || {
+        let spans = receiver.taken().remove(&format!("{:032x}", 1)).unwrap_or_default();
+        BTreeSet::from_iter(spans).len() == 3
+    });
+}
+
+/// The root fails too, in another tenant, and comes last.
+#[test]
+fn a_trace_whose_tenant_changes_goes_whole_to_the_new_one() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let _up = world.up_live("--input otlp-json --collectors 1 --reach-time 1s --hold 1h");
+    let mut exporter = export(&world, &receiver, "grpc", "--early --tenant-header x-team");
+    for (id, parent, team) in [(2, format!("{:016x}", 1), "child"), (1, String::new(), "root")] {
+        let span = serde_json::json!({
+            "traceId": format!("{:032x}", 1), "spanId": format!("{id:016x}"), "parentSpanId": parent,
+            "name": "op", "startTimeUnixNano": id, "endTimeUnixNano": id, "status": {"code": 2},
+        });
+        let team = serde_json::json!({"key": "deployment.environment.name", "value": {"stringValue": team}});
+        let resource = serde_json::json!({"resource": {"attributes": [team]}, "scopeSpans": [{"spans": [span]}]});
+        world.append(0, format!("{}\n", serde_json::json!({"resourceSpans": [resource]})));
+        exporter.runs_until("a request", || receiver.calls().len() == 3 - id);
+    }
+    let spans = |request| span_ids([request]).into_values().flatten().count();
+    let sent =
+        receiver.calls().into_iter().map(|it| (it.headers["x-team"].clone(), spans(it.request)));
+    assert_eq!(format!("{:?}", Vec::from_iter(sent)), r#"[("child", 1), ("root", 2)]"#);
+}
+
+#[test]
 fn it_excludes_a_condition_a_limit_and_a_drop_policy() {
     let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
     let drop =
