@@ -66,6 +66,30 @@ Three minutes after the backend had started, that had the IDs of all 6,248,866 s
 
 **A mistake.** The first version dropped the spans of a trace that a page's end divided. Four tests failed on that.
 
+## What a span costs
+
+The aim is 0.5 floors in `target-incident`, which is 2.0 µs for each span that is sent. **It is not met.** With pages as they are stored, the roofline is about 1.7 µs: 1.0 for zstd, 0.15 for one copy, 0.45 for the socket and 0.1 for fetching and checking.
+A profile of a finished store with 1.16M spans had a quarter of the time in fresh pages, 23% in zstd, 11% in copies and 5% in the allocator. These are three alternating runs of the tests' builds, on a machine with five runnable threads for each core.
+
+| | Before | After |
+|---|---|---|
+| CPU of gRPC, in µs a span | 4.7, 4.4, 4.6 | 3.7, 3.6, 3.7 |
+| Bytes a span | 1,371 | 1,091 |
+| Page faults | 377,000 to 443,000 | 103,000 to 135,000 |
+| Peak memory | 213 MB | 298 MB |
+| CPU of `etg cat --format lines`, in µs a span | 12.4, 12.7, 12.3 | 7.8, 7.8, 8.0 |
+
+| Change | What it gained by itself |
+|---|---|
+| A request's spans are grouped by resource, and usual resources take no allocation | A fifth of the bytes, and no CPU that one run could show. We had guessed half. But thousands of pods send, so few spans of a request share a resource |
+| The exporter keeps freed buffers up to 288 MiB, and not 192 | The rest. In a burst it had outgrown that limit, and mapped each buffer anew |
+| A line is written from the encoded span | All of the gain of `etg cat`. The output of that store has the same digest |
+
+To go further, a page's spans must not be copied twice, into a buffer and then into a request, which would save about a fifth. Only pages that are requests already, and are sent unopened, get below the roofline. That needs another format, and a backend that takes zstd.
+
+**Kafka is bound by its one connection to each broker.** The client's thread for that took 3.7 µs a span, of which LZ4 was 3.1. A warm broker took 2.3 to 3.6, and serves one request of a connection at a time. So one producer cannot give one broker much over 300,000 such spans a second.
+Snappy and zstd at level 1 took no less CPU, and without compression the topic was 4.5 times as large. Only a further producer lifts both bounds, and that is a share: `--shares 2` took 8.4 µs a span against 6.3. The machine was too busy to time any of them.
+
 ## Each reader's rate
 
 A burst of 1 in 5 at 2M spans/s needs 385,000 spans a second. These are single runs on a finished store of 3.8M spans from `real-burst`, with a backend of 30 ms and one broker.

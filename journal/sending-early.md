@@ -48,3 +48,16 @@ The simulation plays exporters on every run that has pieces: one that starts lat
 ## Through a long wait
 
 Traces that wait for senders have a budget (`planner/src/waiting.rs`): for each assembler of 512 MB, 126,000 rows and 1 GB of spans. Beyond that no block is pulled, so no piece is made until the wait is over.
+
+In these single runs of the tests' build, a fifth of the traces failed, and one assembler ran. The store had `--sender-retry 120s`, and one of two receivers was killed for good after 20 s, so that every trace waited two minutes from then on.
+Four probe traces a second were timed from their acknowledgement to a backend, for 150 s. The machine had two to six runnable threads for each core.
+
+| Spans a second | Assembler | `--early` | Waits of the probes |
+|---|---|---|---|
+| 150,000 | 512 MB | No | 127 to 141 s after the kill |
+| 150,000 | 512 MB | Yes | Up to 8.7 s for 28 s, until the budget was used up. Then as without the flag |
+| 60,000 | 2 GB | Yes | Up to 8.8 s for 115 s. Up to 24 s once the waiting traces were being released too |
+| 4,000 | 512 MB | Yes | Up to 7.5 s, and 9.8 s once they were being released |
+
+Probes from just before the kill took 10.0 to 11.5 s in each run with the flag. Whether the 24 s are the busy machine's or the assembler's was not found out.
+The budget lasted for 840,000 spans. So two minutes at 2M spans/s would need about 25 GB of assemblers' memory in all, which was not run.
