@@ -968,7 +968,7 @@ plant in3-no-fault-excuses-a-queue 'the_queue_of_a_time_without an_error_in_such
     '(began..=retried_by).contains(&appeared)' 'false'
 file=receive/src/receiver.rs
 plant a-cut-ends-a-backlog keeps_its_queue_awaited \
-    'self.sender_queues.on_unanswered_probe(&connection.pace)' '()'
+    'self.sender_queues.on_unanswered_probe(&connection.pace)' 'Duration::ZERO'
 file=planner/src/receivers/queues.rs
 plant in3-queue-dies-with-its-receiver moves_with_its_queue \
     'it.queued_millis > 0' 'false'
@@ -1087,7 +1087,7 @@ file=assembler/src/table/exporting.rs plant tenants-share-one-limit a_flood_in_o
     'plan.settings.tenant_attribute.is_some()' 'false'
 # Early pieces.
 file=assembler/src/table/listing.rs plant takeover-forgets-early-pieces each_span_of_a_held_trace_is_sent_once \
-    'past.and_then(|it| it.pieces.clone())' 'None'
+    'past.and_then(|it| it.rarities.as_ref()?.pieces.clone())' 'None'
 file=core/src/early.rs plant exporter-trusts-pieces-that-it-has-missed each_span_of_a_held_trace_is_sent_once \
     'self.from <= first' 'true'
 file=assembler/src/table/early.rs plant mark-has-no-span a_marked_trace_has_one_span_sent_again \

@@ -390,15 +390,9 @@ pub struct Past {
     /// The last of those that has left it [undecided](Record::undecided). Rows have no use for that, and do not store it.
     #[serde(skip)]
     pub undecided_in: Option<WindowId>,
-    /// Its last [refusal](Record::refused), with the window. Rows do not store that either.
+    /// Rows do not store these either.
     #[serde(skip)]
-    pub refusal: Option<Box<(WindowId, Refusal)>>,
-    /// The evidence with which it was last [weighed](Record::weighed), and that window. Rows do not store that either.
-    #[serde(skip)]
-    pub weighed: Option<Box<(WindowId, Vec<u8>)>>,
-    /// Its early pieces, unless it is released. Rows do not store those here.
-    #[serde(skip)]
-    pub pieces: Option<Box<Pieces>>,
+    pub rarities: Option<Box<Rarities>>,
     /// The origin that its last row has [inherited](Record::inherited).
     pub inherited: Option<WindowId>,
     /// What exporters do with it.
@@ -409,14 +403,30 @@ pub struct Past {
     pub class: Class,
 }
 
+/// What few traces have in their [`Past`], so that it takes no room in the others.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rarities {
+    /// Its last [refusal](Record::refused), with the window.
+    pub refusal: Option<(WindowId, Refusal)>,
+    /// The evidence with which it was last [weighed](Record::weighed), and that window.
+    pub weighed: Option<(WindowId, Vec<u8>)>,
+    /// Its early pieces, unless it is released.
+    pub pieces: Option<Box<Pieces>>,
+}
+
+impl Rarities {
+    fn boxed_bytes(&self) -> usize {
+        let weighed_bytes = self.weighed.as_ref().map_or(0, |it| it.1.len());
+        size_of::<Self>() + weighed_bytes + self.pieces.as_deref().map_or(0, Pieces::boxed_bytes)
+    }
+}
+
 impl Past {
     /// About the memory that it holds besides itself.
     pub fn heap_bytes(&self) -> usize {
         let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
-        let weighed = self.weighed.as_deref().map(|it| size_of_val(it) + it.1.len());
-        let others = self.refusal.as_deref().map(size_of_val).into_iter().chain(weighed);
-        let pieces = self.pieces.as_deref().map(Pieces::boxed_bytes);
-        lacks.chain(others).chain(pieces).sum::<usize>() + self.routing.tenant.heap_bytes()
+        lacks.chain(self.rarities.as_deref().map(Rarities::boxed_bytes)).sum::<usize>()
+            + self.routing.tenant.heap_bytes()
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -450,7 +460,7 @@ impl Past {
                 self.active_in = self.active_in.max(window);
                 self.released_in = self.released_in.max(has_all_of);
                 self.routing.output_in = self.routing.output_in.max(window);
-                self.pieces = None;
+                self.rarities.iter_mut().for_each(|it| it.pieces = None);
             }
             Event::Renewed { released_in } => {
                 self.active_in = self.active_in.max(window);
@@ -462,7 +472,8 @@ impl Past {
             Event::Answered { .. } | Event::Extended { .. } => {}
             Event::Weighed { evidence } => {
                 self.dropped_in = self.dropped_in.max(window);
-                self.weighed = self.weighed.take().max(Some(Box::new((record.window, evidence))));
+                let weighed = &mut self.rarities.get_or_insert_default().weighed;
+                *weighed = weighed.take().max(Some((record.window, evidence)));
             }
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
@@ -473,10 +484,13 @@ impl Past {
                 self.undecided_in = self.undecided_in.max(window);
             }
             Event::Refused(refusal) => {
-                self.refusal = self.refusal.take().max(Some(Box::new((record.window, refusal))))
+                let last = &mut self.rarities.get_or_insert_default().refusal;
+                *last = (*last).max(Some((record.window, refusal)));
             }
             Event::SentEarly(_) if self.active_in.is_some() => {}
-            Event::SentEarly(piece) => piece.join(&mut self.pieces),
+            Event::SentEarly(piece) => {
+                piece.join(&mut self.rarities.get_or_insert_default().pieces)
+            }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
         }
     }

@@ -168,8 +168,11 @@ impl Table<'_> {
             let later = later.map(|it| it.0);
             if past.undecided_in.is_some() && past.undecided_in == past.dropped_in {
                 grown.extend(later.map(|block| (id, block)));
-            } else if let Some(it) =
-                past.weighed.as_ref().filter(|it| Some(it.0) == past.dropped_in)
+            } else if let Some(it) = past
+                .rarities
+                .as_ref()
+                .and_then(|it| it.weighed.as_ref())
+                .filter(|it| Some(it.0) == past.dropped_in)
             {
                 to_weigh.push(((key, id), &it.1[..], later.collect()));
             }

@@ -278,7 +278,7 @@ impl<'a> Table<'a> {
         let mut row = Row::pending(id, admitted_by.window, error.block, &error.entered);
         if let State::Pending(pending) = &mut row.state {
             pending.shown = past.and_then(|it| it.shown).filter(|it| it.0 >= pending.since);
-            pending.pieces = past.and_then(|it| it.pieces.clone());
+            pending.pieces = past.and_then(|it| it.rarities.as_ref()?.pieces.clone());
             pending.origin = origin.window;
         }
         if error.inherited.is_some() {

@@ -88,7 +88,7 @@ impl<'a> Table<'a> {
             {
                 for due in dues {
                     let past = pasts.get(&(due.key, due.id));
-                    due.refusal = past.and_then(|it| Some(it.refusal.as_ref()?.1));
+                    due.refusal = past.and_then(|it| Some(it.rarities.as_ref()?.refusal?.1));
                     let past = past.filter(|it| it.active_in.is_some());
                     due.was_sampled = past.is_some();
                     due.exported_in = past
