@@ -160,6 +160,7 @@ was doing other work too. Every answer was right.
 - [Why collectors took a quarter more CPU with threads](collectors-cpu.md): fewer threads, and buffers for each.
 - [Receivers that answer pulls](receivers-answer-pulls.md), and few large nodes: both are cheaper, and both make traces wait longer. Also fewer reads and pings.
 - [12M spans a second](twelve-million.md): the target on many machines.
+- [A new shard](new-shard.md): it was slower than the table, which stays.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
 - [A slow receiver](slow-receiver.md): it costs more than a dead one, and handing its senders on was not enough.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
