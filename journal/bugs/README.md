@@ -592,7 +592,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | SD5 | [A receiver that all senders have left pins the log for their patience](sd5-unheard-receiver-pins-the-log.md) | open |
 | ST4 | [With `--redact`, one request takes a receiver over its budget](st4-redaction-exceeds-the-budget.md) | fixed |
 |  | [`etg verify` checked nothing after the freed start of a protobuf file](verify-after-a-freed-start.md) | fixed |
-| NJ2, NJ3, NJ4 | [Retries crowd out new traces, and a huge resource is still repeated](nj2-retries-and-huge-resources.md) | open |
+| NJ2, NJ3, NJ4 | [Retries crowd out new traces, and a huge resource is still repeated](nj2-retries-and-huge-resources.md) | fixed |
 | SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | fixed |
 | NH5 | [After a rewind, span metrics skip the spans that stand where a file has lost its end](nh5-new-spans-at-counted-offsets.md) | fixed |
 | US14 | [`etg cat --since` omits traces whose clocks are ahead](us14-since-skips-clocks-that-are-ahead.md) | fixed |

@@ -1,6 +1,6 @@
 # NJ2, NJ3, NJ4. Retries crowd out new traces, and a huge resource is still repeated
 
-**Status:** open
+**Status:** fixed
 
 **Found by** an independent check of the fixes of exporters.
 
@@ -10,8 +10,10 @@
 
 **Why NX1's fix stays.** With one paused replica, a tenth of all traces were still missing after minutes.
 
-**Left to try.** Objects that have stalled several times could go one at a time, and rest. A trace that adds only a known resource need not close a batch.
+**Fix.** An object that stalls again by itself becomes a suspect, and all suspects share two requests. An overtaken request is sent again in 32 groups, unless several other objects are waiting, as beside a dead replica.
+A huge resource does not count towards the size of its batch. In one run of each, no later trace waited over 3.5 s (NJ3), the good traces came after 12 s (NJ4), and 3.3 MB of input became 6.5 MB (NJ2).
 
-**Tried.** An attempt at NJ3 left 439 late traces of 441. A draft for NJ4 shortened the wait from 22 to 12 s, for a lone hang only. Neither is part of the program.
+**What failed.** Suspects alone left 446 late traces of 450. A bad trace that had shared its object with good ones was no suspect yet when its spans were halved, and that took 15 slow requests. Only suspects are halved now.
+The load of NX1 has no case, and was not run again.
 
 **Tests.** The cases NJ2, NJ3 and NJ4.
