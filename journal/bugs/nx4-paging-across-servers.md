@@ -12,7 +12,11 @@
 
 **Tests.** `two_servers_page_alike_through_traces_that_failed_in_one_instant`.
 
-**What remains.** Such a list can still miss or repeat a trace that has moved. The test that is expected to fail is `query::paging::a_list_that_goes_on_at_a_new_server_has_the_traces_that_have_moved`. Three exact answers were weighed on paper:
+**Second fix.** A cursor also names how far its index had read the output. Another server loads each error trace that has late records from there on, and finds its time of failure without them.
+Snapshots are replaced at the same place in the output on every server, so those moves bear that place too. The test is `a_list_that_goes_on_at_a_new_server_has_the_traces_that_have_moved`. The moves of snapshots have none.
+
+**What remains.** It is not exact for sampled traces, if the first server had yet to merge a late record, if the second is behind or has restarted, or beyond 1,000 late records or a second of loading. So `may_skip` stays true.
+The test that is expected to fail is `query::paging::a_list_that_goes_on_at_a_new_server_has_a_sampled_trace_that_has_failed`. Three exact answers were weighed on paper, and the second fix mends the first of them:
 
 | Option | What it lacks |
 |---|---|

@@ -165,7 +165,8 @@ pub async fn traces(
     let (group, limits) = (params.parsed("group")?, app.limits);
     let caught_up_micros = app.caught_up_micros.load(Relaxed);
     let new_list = Cursor::begin().at_index(caught_up_micros);
-    let cursor = params.parsed("before")?.unwrap_or(new_list);
+    let given = params.parsed::<Cursor>("before")?;
+    let mut cursor = given.unwrap_or(new_list);
     let limit = params.parsed("limit")?.unwrap_or(LIST_DEFAULT).clamp(1, LIST_MAX);
     let is_over_limit = params.parsed("over_limit")?;
     let mut search = Search { group, is_over_limit, ..search(&app, &params).await? };
@@ -185,6 +186,12 @@ pub async fn traces(
             || search.classes.iter().any(|it| !it.has_failed())
             || search.classes.is_empty() && group.is_none_or(|id| !reader.has_failed(id));
         let knows_all_moves = source.index.moved_since(since_micros, has_sampled, &mut pager.moved);
+        if given.is_none() {
+            cursor.seen = reader.progress.checkpoint;
+        } else if !has_watched {
+            pager.moved.extend(reader.times_before(cursor.seen, pager.loading)?);
+            source.index.replaced_beyond(cursor.seen, &mut pager.moved);
+        }
         let (traces, next) = pager.page(&search, cursor, limit)?;
         let partly_searched = reader.partly_searched(&search)?.into_iter().map(|it| it.id);
         let partly_searched = partly_searched.filter(|id| traces.iter().all(|it| it.id != *id));

@@ -268,10 +268,7 @@ impl Snapshot {
                 None => self.source_of(row, &whole)?.into(),
             };
             last = Some((first_row, source.clone()));
-            let checkpoint = Checkpoint {
-                spans: source.start.spans + whole.pointer.spans_before,
-                ..source.start
-            };
+            let checkpoint = source.checkpoint_of(&whole);
             let (kind, marks, spans, pointer) =
                 (whole.kind, whole.marks, whole.spans as usize, whole.pointer);
             Ok(Some(Stored {

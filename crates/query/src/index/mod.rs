@@ -19,6 +19,7 @@ mod compaction;
 mod comparison;
 mod counts;
 mod detail;
+mod earlier_places;
 mod expiry;
 mod folder;
 mod given_up;

@@ -2,7 +2,7 @@
 //!
 //! A late error, or a further span of a held trace, can change when a trace failed, and so carry it past a client's
 //! cursor. The cursor therefore says when its list was begun, and a trace that has [moved](super::moves) since then is
-//! listed at the place that it had at that time.
+//! listed at the place that it had at that time. Another server [works that out](super::earlier_places) from the output.
 //!
 //! Digits that may be a part of an ID are sought in two passes: first in the IDs of all time, which the index answers,
 //! and then in the text of the period's traces, which means to read them. So the slow pass never hides a match by ID.
@@ -16,6 +16,7 @@ use std::time::Instant;
 
 use anyhow::Result;
 use etg_span::TraceId;
+use etg_store::Checkpoint;
 use etg_trace::Criteria;
 use foldhash::HashMap;
 
@@ -34,6 +35,8 @@ pub struct Cursor {
     pub begun_micros: u64,
     /// Identifies the index at which it was begun. Any other has learned of the same moves at other times.
     pub index: u64,
+    /// How far that index had read the error traces.
+    pub seen: Checkpoint,
     is_past_ids: bool,
     before: Place,
 }
@@ -41,7 +44,13 @@ pub struct Cursor {
 impl Cursor {
     /// That of a new list. It must be made before the [`Reader`], which then has every earlier move.
     pub fn begin() -> Self {
-        Self { begun_micros: now_micros(), index: 0, is_past_ids: false, before: TOP }
+        Self {
+            begun_micros: now_micros(),
+            index: 0,
+            seen: Checkpoint::default(),
+            is_past_ids: false,
+            before: TOP,
+        }
     }
 
     /// The same, begun at this `index`.
@@ -54,10 +63,11 @@ impl fmt::Display for Cursor {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{}.{}.{}.{}",
+            "{}.{}.{}.{}.{}",
             self.before,
             self.begun_micros,
             self.index,
+            self.seen,
             u8::from(self.is_past_ids)
         )
     }
@@ -68,13 +78,14 @@ impl FromStr for Cursor {
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
         let cursor = || {
-            let [before, begun, index, pass] = Vec::from_iter(text.split('.'))[..] else {
+            let [before, begun, index, seen, pass] = Vec::from_iter(text.split('.'))[..] else {
                 return None;
             };
             let (before, begun_micros) = (before.parse().ok()?, begun.parse().ok()?);
             Some(Self {
                 begun_micros,
                 index: index.parse().ok()?,
+                seen: seen.parse().ok()?,
                 is_past_ids: pass == "1",
                 before,
             })

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Condvar, Mutex, Weak};
 
 use etg_span::TraceId;
+use etg_store::Checkpoint;
 use foldhash::HashMap;
 
 use super::build::common::Common;
@@ -93,6 +94,11 @@ impl Index {
         let has_all_errors = self.moves.lock().unwrap().since(micros, earlier);
         let sampled = self.sampled.as_ref().filter(|_| has_sampled);
         sampled.is_none_or(|it| it.moved_since(micros, false, earlier)) && has_all_errors
+    }
+
+    /// See [`Moves::replaced_beyond`].
+    pub fn replaced_beyond(&self, seen: Checkpoint, earlier: &mut HashMap<TraceId, i64>) {
+        self.moves.lock().unwrap().replaced_beyond(seen, earlier);
     }
 
     /// Applies `change` at once for all later readers. The snapshot is copied only if someone still reads it.

@@ -14,6 +14,7 @@ use tracing::warn;
 use super::build::chunk::{Chunk, ChunkBuilder};
 use super::late::take_back_calls;
 use super::load::PREFETCHED_MAX;
+use super::moves::Move;
 use super::reader::Reader;
 use super::snapshot::Snapshot;
 use super::state::Index;
@@ -159,8 +160,9 @@ impl Writer<'_> {
         let snapshot = self.index.snapshot();
         let found = snapshot.read_each(errors, |&it| snapshot.removal_for(it))?;
         // The error trace has a place of its own in the lists.
-        let moves =
-            errors.iter().zip(&found).filter_map(|(it, old)| Some((it.id, old.as_ref()?.failed)));
+        let moves = errors.iter().zip(&found).filter_map(|(it, old)| {
+            Some(Move { id: it.id, failed: old.as_ref()?.failed, replaced_at: None })
+        });
         self.moving.extend(moves);
         let mut removals = Vec::from_iter(found.into_iter().flatten());
         removals.sort_unstable();

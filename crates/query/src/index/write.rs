@@ -11,6 +11,7 @@ use etg_span::TraceId;
 
 use super::arriving::{Arriving, SNAPSHOT_BYTES};
 use super::build::chunk::Chunk;
+use super::moves::Move;
 use super::state::Index;
 use super::storage::chain::{Boundary, Link};
 use super::storage::extent::Extent;
@@ -26,8 +27,8 @@ pub struct Writer<'a> {
     pub progress: Progress,
     end: Boundary,
     arriving: Arriving,
-    /// The traces that the next segment moves, each with its time of failure so far.
-    pub(super) moving: Vec<(TraceId, i64)>,
+    /// The traces that the next segment moves.
+    pub(super) moving: Vec<Move>,
 }
 
 impl<'a> Writer<'a> {
@@ -46,7 +47,13 @@ impl<'a> Writer<'a> {
 
     /// Notes that the next segment lists the trace `id` by a `new` row, instead of the `old` one.
     pub(super) fn note_replacement(&mut self, id: TraceId, old: Removal, new: &Brief) {
-        self.moving.extend((old.failed != new.failed).then_some((id, old.failed)));
+        let replaced_at =
+            (!matches!(new.kind, Kind::Merged(_))).then_some(self.progress.checkpoint);
+        self.moving.extend((old.failed != new.failed).then_some(Move {
+            id,
+            failed: old.failed,
+            replaced_at,
+        }));
     }
 
     pub fn has_snapshots(&self) -> bool {
@@ -125,8 +132,8 @@ impl<'a> Writer<'a> {
             Segment::new(&self.backend, head, Body::Memory(bytes.clone()), bytes.len() as u64);
         self.index.update(|snapshot| {
             // Under the same lock, so that every reader from after the time of a move has that move.
-            for (id, failed) in self.moving.drain(..) {
-                self.index.moves.lock().unwrap().add(id, failed);
+            for made in self.moving.drain(..) {
+                self.index.moves.lock().unwrap().add(made);
             }
             for (id, tally) in chunk.groups {
                 snapshot.groups.entry(id).and_modify(|it| it.add(&tally)).or_insert(tally);

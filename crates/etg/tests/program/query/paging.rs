@@ -114,19 +114,40 @@ fn the_page_looks_further_back_without_missing_a_trace_that_has_moved_up() {
 fn a_sampled_trace_that_fails_between_two_pages_is_not_missed() {
     let world = World::new(1);
     let query = Query::start(&world, "");
-    let _up = world.up_live(&format!("{FLAGS} --input otlp-json --keep-percent 100"));
+    let (_up, next) = fail_a_sampled_trace_after_the_first_page(&world, &query);
+    assert_eq!(pages(&[&query], "class=all", &next), [3, 2, 1].map(|it| format!("{it:032x}")));
+}
+
+#[test]
+fn a_list_that_goes_on_at_a_new_server_has_a_sampled_trace_that_has_failed() {
+    let world = World::new(1);
+    let (_up, next) = fail_a_sampled_trace_after_the_first_page(&world, &Query::start(&world, ""));
+    let second = Query::start(&world, "--index second");
+    await_sampled(&second, 5);
+    second.await_traces(1);
+    let expected = [3, 2, 1].map(|it| format!("{it:032x}"));
+    assert!(pages(&[&second], "class=all", &next) == expected, "it misses or repeats a trace");
+}
+
+fn await_sampled(query: &Query, traces: u64) {
+    let sampled = || query.get("/api/etg/status")["sampled_traces"].take();
+    wait_for("the sampled traces", || (sampled() == traces).then_some(()));
+}
+
+/// Returns the cluster, and where the list of six traces goes on.
+fn fail_a_sampled_trace_after_the_first_page(
+    world: &World,
+    query: &Query,
+) -> (impl Sized + use<>, String) {
+    let up = world.up_live(&format!("{FLAGS} --input otlp-json --keep-percent 100"));
     let request = super::sampled::request;
     world.append(
         0,
         String::from_iter((1..=6).map(|n| request(n, [1, 0], [n * 1_000, 5], "web|pay|h|"))),
     );
-    let await_sampled = |traces: u64| {
-        let sampled = || query.get("/api/etg/status")["sampled_traces"].take();
-        wait_for("the sampled traces", || (sampled() == traces).then_some(()));
-    };
-    await_sampled(6);
+    await_sampled(query, 6);
     let next = text(&query.get("/api/etg/traces?class=all&limit=3")["next"]);
     world.append(0, request(1, [2, 1], [9_000, 5], "db|late|h|error=1"));
-    await_sampled(5);
-    assert_eq!(pages(&[&query], "class=all", &next), [3, 2, 1].map(|it| format!("{it:032x}")));
+    await_sampled(query, 5);
+    (up, next)
 }

@@ -133,6 +133,13 @@ pub struct Source {
     pub pages: Vec<PageMap>,
 }
 
+impl Source {
+    /// Where the spans of one of its rows begin.
+    pub fn checkpoint_of(&self, row: &Row) -> Checkpoint {
+        Checkpoint { spans: self.start.spans + row.pointer.spans_before, ..self.start }
+    }
+}
+
 /// Takes a row off the lists and out of the counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Removal {
