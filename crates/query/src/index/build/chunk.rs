@@ -26,7 +26,7 @@ const POLICY_KEY: &str = "etg.policy";
 const ENTRY_BYTES: usize = 256;
 /// See [`ChunkBuilder::note_further_failures`].
 const RECENT_MILLIS: i64 = 30_000;
-const SMALL_CHUNK_ROWS: u32 = 16;
+const SMALL_CHUNK_ROWS: u32 = 4;
 
 /// A segment that lacks only its source, its removals, and its place in the index.
 #[derive(Default, Serialize, Deserialize)]
