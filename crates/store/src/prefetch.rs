@@ -39,8 +39,10 @@ pub(crate) struct Prefetcher {
     sizes: BTreeMap<(WindowId, u32), u64>,
     /// See [`Output::with_wide_prefetch`](crate::Output::with_wide_prefetch).
     pub wide_bytes: Option<u64>,
-    /// How many parts in a row the reader has found at its first attempt, and the size of the last.
-    streak: (usize, u64),
+    /// How many parts in a row the reader has found at its first attempt.
+    streak: usize,
+    /// The window and the size of the last of those. The other parts of that window are about as large.
+    last_part: (WindowId, u64),
 }
 
 /// How soon a part is needed.
@@ -56,8 +58,8 @@ type Fetch = MaybeDone<JoinHandle<Option<PartReader>>>;
 impl Prefetcher {
     pub fn new(store: &Store) -> Self {
         let parts_max = if store.folder.is_none() { BUCKET_PARTS } else { 0 };
-        let (decompressed_max, parts, sizes, wide_bytes, streak) = Default::default();
-        Self { parts_max, decompressed_max, parts, sizes, wide_bytes, streak }
+        let (decompressed_max, parts, sizes, wide_bytes, streak, last_part) = Default::default();
+        Self { parts_max, decompressed_max, parts, sizes, wide_bytes, streak, last_part }
     }
 
     /// Makes it one of so many `readers` that divide the output, and may all be in one process.
@@ -70,8 +72,9 @@ impl Prefetcher {
     }
 
     /// Learns that the reader has opened this `part`, or has found that it is not written yet.
-    pub fn note_opened(&mut self, part: Option<&PartReader>) {
-        self.streak = part.map_or((0, self.streak.1), |it| (self.streak.0 + 1, it.fetched_bytes()));
+    pub fn note_opened(&mut self, window: WindowId, part: Option<&PartReader>) {
+        self.streak = part.map_or(0, |_| self.streak + 1);
+        self.last_part = part.map_or(self.last_part, |it| (window, it.fetched_bytes()));
     }
 
     /// Learns the sizes of the parts that these `plans` record, and forgets those before the window `from`.
@@ -92,7 +95,7 @@ impl Prefetcher {
         previous.retain(|_, fetch| !has_failed(fetch));
         let wide_bytes = self.wide_bytes.filter(|_| self.parts_max > 0);
         let mut room = wide_bytes.unwrap_or(FURTHER_BYTES * self.parts_max as u64);
-        let (streak, last_bytes) = self.streak;
+        let (streak, (last_window, last_bytes)) = (self.streak, self.last_part);
         for (place, (plan, shard)) in coming.enumerate() {
             let key = (plan.checksum(), shard.index());
             let distance = if place < self.decompressed_max {
@@ -102,7 +105,8 @@ impl Prefetcher {
             } else {
                 let known = self.sizes.get(&(plan.window, shard.index()));
                 let guessed =
-                    (wide_bytes.is_some() && place < WIDE_PARTS_MAX).then_some(&last_bytes);
+                    (wide_bytes.is_some() && place < WIDE_PARTS_MAX && plan.window == last_window)
+                        .then_some(&last_bytes);
                 // A part of unknown size may not be written yet. To ask for all those at every poll would multiply the requests.
                 if known.is_none()
                     && guessed.is_some()

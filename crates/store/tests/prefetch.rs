@@ -86,3 +86,27 @@ async fn a_reader_that_is_behind_fetches_many_small_parts_at_once_and_few_large_
         assert!(round_trips.contains(&began.elapsed().as_secs()), "{:?}", began.elapsed());
     }
 }
+
+/// No plan has the sizes of the newest window's parts.
+#[tokio::test(start_paused = true)]
+async fn a_wide_prefetch_reads_a_window_of_many_shards_in_few_round_trips() {
+    let config = ThrottleConfig { wait_get_per_call: Duration::from_secs(1), ..<_>::default() };
+    let objects = ThrottledStore::new(object_store::memory::InMemory::new(), config);
+    let store = Store::new(Arc::new(objects)).billed();
+    let plan = store.create_plan(common::plan(0, 160), &[]).await.unwrap().unwrap();
+    for shard in plan.shards() {
+        let mut part = PartWriter::new(&store, &plan, shard, Format::Lines, 1_000);
+        assert!(!part.push_span(b"a"));
+        part.end_trace();
+        part.finish().await.unwrap();
+    }
+    let mut round_trips = Vec::new();
+    // Without room for further parts, it is a plain reader.
+    for bytes in [0, 64 << 20] {
+        let began = tokio::time::Instant::now();
+        let mut output = Output::new(store.clone()).with_wide_prefetch(bytes);
+        assert_eq!(read(&mut output).await, "a  ".repeat(160));
+        round_trips.push(began.elapsed().as_secs());
+    }
+    assert!(2 * round_trips[1] < round_trips[0], "{round_trips:?}");
+}
