@@ -90,6 +90,7 @@ was doing other work too. Every answer was right.
 - [Retention waits for the exporters](retention-behind-exporters.md): a checkpoint is a pin, and what is refused for good is copied aside.
 - [The index](index.md): `etg query` first kept one SQLite file of its own, outside the store.
 - [The index in segments](index-in-segments.md): it is now built on many threads, points into the parts, and is kept in the store.
+- [The page's CPU](pages-cpu.md): spans are skimmed, terms are sorted, and removals leave the memory.
 - [Dividing the indexing](dividing-the-indexing.md): processes claim the parts of a burst, and pass their rows on through the store.
 - [Classes on the page](classes-on-the-page.md): sampled, slow and dropped traces, and which are a fair baseline.
 - [Failure rates](failure-rates.md): a group's traces as a share of the span metrics, and the critical path.
