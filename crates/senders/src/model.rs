@@ -42,6 +42,8 @@ const LOST_IN_A_ROW_MAX: usize = 4;
 const NEXT_REQUEST_MILLIS: u64 = 500;
 /// No sender gives a request up this soon. So a write that is late by less delays the requests behind it by no more than its own lateness.
 const BRIEF_WRITE_MILLIS_MAX: u64 = 2_000;
+/// Faults that end less far apart have ended together.
+const SAME_END_MILLIS: u64 = 2_000;
 /// Two checks at HAProxy's default interval take up to 4 s.
 const DISCOVERY_MILLIS_MIN: u64 = 5_000;
 /// A Kafka producer's usual timeout. An outage in which a silent broker was given up has lasted at least this long.
@@ -468,7 +470,8 @@ impl Derived<'_> {
         let rest_millis = Backoff::Sender.catch_up_millis(backed_off_millis) + try_millis;
         let end = during.end.plus(rest_millis.saturating_sub(refusals.unseen_millis));
         let culprit = Some(Culprit { address: address.unwrap_or(0), backed_off_millis, sizes });
-        self.outages.add(retries.through(&during, millis).fail(end, culprit));
+        let own_millis = millis.saturating_sub(self.stopped_in_same_break(&during, &refusals));
+        self.outages.add(retries.through(&during, own_millis).fail(end, culprit));
         self.outages.prolong_refusals(self.full_log_backoff, during.clone(), 0);
         if !has_failed {
             // The requests that wait behind a refused one in its sender get as long as after a failure.
@@ -477,6 +480,24 @@ impl Derived<'_> {
             self.outages.add(Outage { delay_millis: Some(FAILOVER_MILLIS), ..outage });
             self.hold_requests_up(during, millis, ended_at_millis);
         }
+    }
+
+    /// For how long the logical clock has stood still in a break that has ended together with these `refusals`, by that clock and by
+    /// the wall clocks. The break passes that time on, which must not count twice.
+    fn stopped_in_same_break(&self, during: &Range<LogicalTime>, refusals: &Refusals) -> u64 {
+        let stopped =
+            |fault: &Fault| match fault.cause {
+                Cause::Break(Break { is_log_full: false, millis, back: Some(back), .. })
+                    if back.time.0.abs_diff(during.end.0) < SAME_END_MILLIS
+                        && back.at_millis.abs_diff(refusals.ended_at_millis) < SAME_END_MILLIS =>
+                {
+                    Some(millis.saturating_sub(
+                        fault.during.end.since(fault.during.start) + SAME_END_MILLIS,
+                    ))
+                }
+                _ => None,
+            };
+        self.faults.iter().find_map(stopped).unwrap_or(0)
     }
 
     fn add_break(&mut self, during: Range<LogicalTime>, it: Break) {

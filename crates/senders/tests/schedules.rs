@@ -1,6 +1,6 @@
 //! Holds the model against every schedule of retries that a Collector can have, if each try hangs or fails at once.
 
-use etg_senders::{Break, Cause, Failure, Faults, How, SenderModel, SilentSender};
+use etg_senders::{Break, Cause, Failure, Faults, How, Refusals, SenderModel, SilentSender};
 use etg_stream::{LogicalTime, Moment, StreamId};
 
 /// Every fault begins at this time.
@@ -147,4 +147,37 @@ fn the_status_names_a_silence_only_while_it_marks_traces() {
     faults.record_silence(SilentSender { connection: 1, resource: 1, since, has_moved: false });
     let shown = [3_000, 30_000, 700_000].map(|millis| faults.silent_millis(since.plus(millis)));
     assert_eq!(shown, [None, Some(30_000), None]);
+}
+
+/// The bucket is away for a minute, in which the logical clock advances by 2 s. Receivers refuse requests for as long.
+#[test]
+fn a_break_and_the_refusals_in_it_do_not_add_up() {
+    let rest_seconds = |refused_until_millis: Option<u64>| {
+        let (mut faults, time) = (Faults::default(), LogicalTime(START + 2_000));
+        let cause = Break {
+            is_log_full: false,
+            has_grpc_senders: true,
+            millis: 60_000,
+            back: Some(Moment { time, at_millis: 1_000_000 }),
+            unseen_millis: 0,
+            is_clock_in_doubt: false,
+        };
+        faults.record(LogicalTime(START)..time, Cause::Break(cause));
+        if let Some(ended_at_millis) = refused_until_millis {
+            let refusals = Refusals {
+                address: None,
+                has_failed: true,
+                seemed_ready: false,
+                count: 97,
+                sizes: u64::MAX,
+                millis: 60_000,
+                ended_at_millis,
+                unseen_millis: 0,
+            };
+            faults.record_refusals(LogicalTime(START - 200)..time.minus(200), refusals);
+        }
+        SenderModel::default().outages(&faults, REACH_MILLIS).end().since(time) / 1_000
+    };
+    assert_eq!([None, Some(999_800)].map(rest_seconds), [91, 92]);
+    assert_eq!(rest_seconds(Some(940_000)), 134, "the refusals came in the minute before");
 }
