@@ -1062,6 +1062,8 @@ plant only-connections-are-steady has_just_moved_to_another_receiver \
     'ids.iter().any(|it| self.was_steady(it, since))' 'self.was_steady(&ids[0], since)'
 plant every-sender-is-steady falls_idle_or_was_never_steady \
     'ids.iter().any(|it| self.was_steady(it, since))' 'true'
+file=receive/src/progress/mod.rs plant one-late-request-proves-nothing from_its_first_late_request_on \
+    'are_all_late || is_last_late' 'are_all_late'
 file=senders/src/model.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
     'it.is_explained && self.model.leave_failed_receivers()' 'false'
 file=planner/src/receivers/mod.rs plant failover-frees-the-log kept_until_some_receiver_is_reached \

@@ -1,6 +1,6 @@
 # FE3 and FE4. A steady sender is not awaited if its receiver restarts as it is cut off
 
-**Status:** open
+**Status:** fixed for Collectors
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8 and a load average of about 50 on 32 cores.
 
@@ -20,4 +20,17 @@ The failure's `back` is 0.6 s after its start, so `LostReceiver::stuck` ends one
 
 **Cause of FE4**, by reading. `Faults::explain_silences` takes a silence that began up to 5 s before a failure as explained by it. Such a silence marks traces and adds no wait, although the receiver is back at once and the sender stays unheard.
 
-**Tests.** `lab/checks/scripts/run ETG FE3 FE4`
+**Fix.** Receivers note each Collector's address every 2 s. One that has delivered until a restart, and is heard nowhere once all senders have retried, is a silent sender that no failure explains (`planner/src/overdue.rs`).
+After a quick restart that is known after 13 s, and the failover holds all traces for 20 s. All three cases are whole.
+
+| Not chosen | Why not |
+|---|---|
+| Await each steady resource that does not come again | Some pod always exits just before a restart |
+| Go by the address alone | Behind a proxy it changes. So a Collector also counts as heard by one of its last four resources |
+| Record the silence with the failure, and end it when the sender is heard | Every killed receiver would then mark traces |
+| Await every sender that is no SDK | A job with an unknown `User-Agent` that ends just before a restart would cost two minutes |
+
+**Cost.** A Collector that exits or falls idle in the 5 s before a receiver's restart, with all its resources, makes all traces wait up to two minutes and marks them for ten.
+[The limits](../../docs/limits.md#steady-senders) say which senders are not covered.
+
+**Tests.** `lab/checks/scripts/run ETG FE3 FE4`, and `cargo test -p etg-planner senders::`

@@ -1,6 +1,9 @@
 //! What a receiver notes in the log of requests about the connections of its senders.
 
+use std::net::IpAddr;
+
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Tells a connection to a receiver from all others, almost surely.
 #[derive(
@@ -16,6 +19,21 @@ impl ConnectionId {
 /// A hash of an OTLP resource, which usually stands for one process that makes spans.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ResourceId(pub u32);
+
+/// A hash of the address of an OpenTelemetry Collector. Unlike its connection, that outlasts a receiver's restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SenderAddress(pub u32);
+
+impl SenderAddress {
+    /// Every receiver derives the same from one `address`.
+    pub fn of(address: IpAddr) -> Self {
+        let bits = match address {
+            IpAddr::V4(address) => address.to_ipv6_mapped(),
+            IpAddr::V6(address) => address,
+        };
+        Self(xxh3_64(&bits.octets()) as u32)
+    }
+}
 
 /// One fact that a segment of the log has beside its requests. The planner makes [exposures](crate::Exposures) of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,11 +123,21 @@ pub enum SenderFact {
         /// Whether the connection is so new that traces under way may have spans from an earlier one.
         is_new: bool,
     },
+    /// A Collector has delivered a request that begins with this resource. This is repeated every [`Self::COLLECTOR_EVERY_MILLIS`].
+    Collector(SenderAddress, ResourceId),
 }
 
 impl SenderFact {
     /// While a sender stays steady, that is noted this often.
     pub const STEADY_EVERY_MILLIS: u64 = 30_000;
+    /// A sender counts as steady for this long after that was noted, which covers the time in which another receiver gets to know it.
+    pub const STEADY_FOR_MILLIS: u64 = Self::STEADY_EVERY_MILLIS + 15_000;
+    /// While a Collector delivers, that is noted this often.
+    pub const COLLECTOR_EVERY_MILLIS: u64 = 2_000;
+    /// An SDK that has spans exports every 5 s. A sender that pauses for longer than this is not steady.
+    pub const PAUSE_MILLIS_MAX: u64 = 7_500;
+    /// A sender is steady once it has delivered for this long.
+    pub const STEADY_MILLIS_MIN: u64 = 8_000;
     /// An SDK holds a span for up to 5 s. A request that is older than usual by more than this has waited elsewhere.
     pub const LATE_MILLIS_MIN: i64 = 5_500;
 }

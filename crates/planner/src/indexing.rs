@@ -207,7 +207,9 @@ impl Planner {
             self.unplanned.spans += spans;
             self.unplanned.error_bytes += entry.indexed.errors.bytes();
             self.deliveries.add(&entry);
-            if self.steady_senders.add(&entry, &mut self.cuts, bounds.1) {
+            if self.steady_senders.add(&entry, &mut self.cuts, bounds.1)
+                | self.steady_senders.record_overdue(&mut self.cuts, &self.deliveries)
+            {
                 self.cuts.derive_outages(self.setup.settings.senders, bounds.1);
             }
             self.trigger_ratio.add(&entry.indexed);

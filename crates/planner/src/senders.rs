@@ -9,15 +9,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderFact, SenderId};
+use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderAddress, SenderFact, SenderId};
 use etg_senders::{Faults, LOST_PROBE_MILLIS_MAX, SilentSender};
-use etg_stream::LogicalTime;
+use etg_stream::{LogicalTime, RealTime};
 
 use super::cuts::Cuts;
+use super::exposing::SenderEvidence;
+use super::overdue::Collectors;
 
-/// A sender counts as steady for this long after that was noted, which covers the time in which another receiver gets to know it.
-pub const STEADY_FOR_MILLIS: u64 = SenderFact::STEADY_EVERY_MILLIS + 15_000;
-/// Its usual age is remembered for this long, as it may come back late from a silence.
+const STEADY_FOR_MILLIS: u64 = SenderFact::STEADY_FOR_MILLIS;
+/// A sender's usual age is remembered for this long, as it may come back late from a silence.
 const REMEMBERED_MILLIS: u64 = etg_senders::FORGOTTEN_MILLIS;
 /// So many senders are remembered, in about 6 MB. While there are more, every connection that falls silent counts as steady.
 const REMEMBERED_MAX: usize = 128 << 10;
@@ -56,6 +57,7 @@ struct Unlisted {
 pub struct SteadySenders {
     known: BTreeMap<SenderId, Known>,
     unlisted: BTreeMap<ConnectionId, Unlisted>,
+    collectors: Collectors,
     /// When the planner or a receiver last had no room for a sender.
     overflowed_at: Option<LogicalTime>,
     pruned_at: LogicalTime,
@@ -66,7 +68,12 @@ pub struct SteadySenders {
 impl SteadySenders {
     /// Takes in a block whose faults are recorded already.
     pub fn replay(&mut self, block: &BlockEntry) {
-        let time = block.entered.end;
+        self.remember(block);
+    }
+
+    /// Returns the Collectors that `block` shows again after a long pause, with its length.
+    fn remember(&mut self, block: &BlockEntry) -> Vec<(SenderAddress, u64)> {
+        let (time, mut returned) = (block.entered.end, Vec::new());
         self.forget_old(time);
         for fact in facts_in(block) {
             match fact {
@@ -89,9 +96,14 @@ impl SteadySenders {
                 SenderFact::Late { sender, .. } if self.lateness(fact, time).is_some() => {
                     self.known.entry(sender).and_modify(|it| it.noted_at = time);
                 }
+                SenderFact::Collector(address, resource) => {
+                    let millis = self.collectors.note(address, resource, block);
+                    returned.extend(millis.map(|it| (address, it)));
+                }
                 _ => {}
             }
         }
+        returned
     }
 
     /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
@@ -99,7 +111,7 @@ impl SteadySenders {
         let entered = &block.entered;
         let mut late =
             Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, entered.end)));
-        self.replay(block);
+        let returned = self.remember(block);
         // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
         let is_explained = |millis: u64| {
             let logical_millis =
@@ -117,10 +129,13 @@ impl SteadySenders {
             self.last_lateness = Some((entered.end, lateness));
             faults.record_lateness(entered.clone(), lateness.millis, lateness.gap_millis);
         }
+        for (address, millis) in returned {
+            has_changed |= faults.record_reachable(address.0, entered.end, millis);
+        }
         for fact in facts_in(block) {
             match fact {
                 SenderFact::Silent { connection, resource, millis } => {
-                    let since = entered.start.minus(millis.into());
+                    let since = silent_since(&cuts.real_clock.real_time, entered, millis);
                     let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
                     if ids.iter().any(|it| self.was_steady(it, since)) {
                         self.record_silence(connection, resource, since, faults);
@@ -128,7 +143,8 @@ impl SteadySenders {
                     }
                 }
                 SenderFact::SdkSilent { resource, millis, .. } => {
-                    let (since, millis) = (entered.start.minus(millis.into()), millis.into());
+                    let (since, millis) =
+                        (silent_since(&cuts.real_clock.real_time, entered, millis), millis.into());
                     let was_steady = self.was_steady(&SenderId::Resource(resource), since);
                     if millis > LOST_PROBE_MILLIS_MAX && was_steady {
                         faults.record_sdk_silence(since, millis);
@@ -156,6 +172,13 @@ impl SteadySenders {
             }
         }
         self.record_moves(&block.indexed.notices, entered, faults) || has_changed
+    }
+
+    /// Records the Collectors that are [overdue](super::overdue) by the time up to which all streams are indexed. Returns whether there was any.
+    pub fn record_overdue(&mut self, cuts: &mut Cuts, deliveries: &SenderEvidence) -> bool {
+        let (now, unheard_slots) = (cuts.indexed_until.logical, cuts.receivers.unheard_slots());
+        let has_come = |resource, after| deliveries.has_come(resource, after);
+        self.collectors.record_overdue(now, &unheard_slots, &mut cuts.faults, has_come)
     }
 
     fn record_silence(
@@ -231,9 +254,23 @@ impl SteadySenders {
             let kept_millis = if is_full { STEADY_FOR_MILLIS } else { REMEMBERED_MILLIS };
             self.known.retain(|_, it| time.since(it.noted_at) <= kept_millis);
             self.unlisted.retain(|_, it| time.since(it.silence_start) <= REMEMBERED_MILLIS);
+            self.collectors.forget_old(time);
             self.pruned_at = time;
         }
     }
+}
+
+/// When a silence began that had lasted so many real `millis` when its notice `entered`.
+///
+/// A silence is noted within its first seconds. So a longer one's notice has been held up, as when all nodes were cut off. The logical
+/// clock then leaves that time out.
+fn silent_since(real_time: &RealTime, entered: &Range<LogicalTime>, millis: u32) -> LogicalTime {
+    let millis = u64::from(millis);
+    let began_at =
+        real_time.millis_at(entered.end).saturating_sub(millis + entered.end.since(entered.start));
+    let latest = millis.min(LOST_PROBE_MILLIS_MAX);
+    let mut times = (latest..millis).step_by(500).map(|it| entered.start.minus(it));
+    times.find(|&it| real_time.millis_at(it) <= began_at).unwrap_or(entered.start.minus(millis))
 }
 
 fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
@@ -245,7 +282,8 @@ fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
 
 #[cfg(test)]
 mod tests {
-    use etg_senders::{SenderModel, UnderWay};
+    use etg_senders::{Failure, How, SenderModel, UnderWay};
+    use etg_stream::StreamId;
 
     use super::*;
     use crate::exposing::tests::block_with;
@@ -306,6 +344,103 @@ mod tests {
         let moved = |id| Notice::Delivered(ResourceId(id));
         for end in [(109, reachable::<3_300> as NoticeOf), (120, moved)] {
             assert_eq!(fate(5_000, &[(107, silent), end]), fate(5, &[(107, silent), end]));
+        }
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_silence_does_not_begin_earlier_for_the_time_in_which_the_clock_has_stood_still() {
+        let mut senders = SteadySenders::default();
+        let mut cuts = Cuts::resume(None, std::time::Instant::now());
+        let (connection, resource) = (ConnectionId(1), ResourceId(1));
+        let steady = Notice::Sender(SenderFact::Steady(SenderId::Connection(connection), 0));
+        senders.add(&block_with((90, 0, steady)), &mut cuts, REACH_MILLIS);
+        cuts.real_clock.real_time.add_pause(LogicalTime(105_500), 20_000);
+        let silent = Notice::Sender(SenderFact::Silent { connection, resource, millis: 25_000 });
+        senders.add(&block_with((106, 0, silent)), &mut cuts, REACH_MILLIS);
+        assert_eq!(cuts.faults.silent_millis(LogicalTime(110_000)), Some(10_300));
+    }
+
+    /// Until which second a trace waits that has entered at 100 s, as the planner knows it in each of these `seconds`. A Collector with
+    /// resource 7 is noted from second 60 until `last_second`, and the receiver is restarted from 100 s to 101 s. `later` has the
+    /// other notices, by their seconds.
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn waits_after_a_restart(
+        last_second: u64,
+        later: &[(u64, Notice)],
+        seconds: [u64; 2],
+    ) -> [u64; 2] {
+        let (mut senders, mut deliveries) = (SteadySenders::default(), SenderEvidence::default());
+        let mut cuts = Cuts::resume(None, std::time::Instant::now());
+        let failure = Failure {
+            process: 1,
+            address: Some(1),
+            how: How::Failed,
+            was_never_used: false,
+            slot: Some(StreamId(0)),
+            is_slot_taken: false,
+            fails_tries_at_once: true,
+            has_refused: false,
+            has_grpc_senders: true,
+            back: Some(LogicalTime(101_000)),
+            relapsed_until: None,
+            unseen_millis: 0,
+            cut_off: None,
+            loss: None,
+        };
+        let mut waits = Vec::new();
+        for second in 60..=seconds[1] {
+            if second == 102 {
+                let during = LogicalTime(100_000)..LogicalTime(100_000);
+                cuts.faults.record_failure(during, failure.clone(), 3_600_000, false);
+            }
+            let mut block = block_with((second, 0, Notice::Delivered(ResourceId(1))));
+            let notices = &mut block.indexed.notices;
+            notices.extend((second <= last_second && second % 2 == 0).then_some(collector(7)));
+            notices.extend(later.iter().filter(|it| it.0 == second).map(|it| it.1));
+            deliveries.add(&block);
+            senders.add(&block, &mut cuts, REACH_MILLIS);
+            cuts.indexed_until.logical = block.entered.end;
+            senders.record_overdue(&mut cuts, &deliveries);
+            let outages = SenderModel::default().outages(&cuts.faults, REACH_MILLIS);
+            waits.push(outages.deadline(LogicalTime(100_000), REACH_MILLIS).0 / 1_000);
+        }
+        seconds.map(|it| waits[it as usize - 60])
+    }
+
+    fn collector(resource: u32) -> Notice {
+        Notice::Sender(SenderFact::Collector(SenderAddress(9), ResourceId(resource)))
+    }
+
+    #[test]
+    fn all_traces_wait_for_a_steady_collector_that_does_not_come_again_after_a_restart() {
+        assert_eq!(waits_after_a_restart(100, &[], [119, 150]), [220, 220]);
+        assert_eq!(waits_after_a_restart(100, &[(140, collector(8))], [119, 150]), [220, 191]);
+    }
+
+    #[test]
+    fn also_if_the_receiver_had_just_found_it_silent() {
+        let steady = SenderFact::Steady(SenderId::Connection(ConnectionId(7)), 0);
+        let later = [
+            (90, Notice::Sender(steady)),
+            (100, silent(7)),
+            (140, Notice::Delivered(ResourceId(7))),
+        ];
+        assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [216, 191]);
+    }
+
+    #[test]
+    fn but_not_for_one_that_has_retried_or_has_another_address_or_had_ceased_before() {
+        for (last_second, later) in [
+            (100, &[(109, collector(8))][..]),
+            (100, &[(109, Notice::Delivered(ResourceId(7)))]),
+            (94, &[]),
+        ] {
+            assert_eq!(
+                waits_after_a_restart(last_second, later, [119, 150]),
+                [126; 2],
+                "{later:?}"
+            );
         }
     }
 }

@@ -55,6 +55,8 @@ pub struct Trail {
     pub address: OnceLock<IpAddr>,
     /// Whether the `User-Agent` of its last request is that of an SDK.
     pub is_from_sdk: AtomicBool,
+    /// Whether it is that of a Collector.
+    pub is_from_collector: AtomicBool,
     noted: Mutex<Option<Box<Noted>>>,
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN};
 use super::losses::Loss;
 use super::outages::{OutageKind, Outages};
-use super::progress::{FORGOTTEN_MILLIS, LOST_PROBE_MILLIS_MAX, Silence, SilentSender};
+use super::progress::{FORGOTTEN_MILLIS, LOST_PROBE_MILLIS_MAX, Return, Silence, SilentSender};
 
 /// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
 const REFUSALS_MILLIS_MAX: u64 = 60_000;
@@ -408,20 +408,45 @@ impl Faults {
     pub fn record_silence(&mut self, sender: SilentSender) -> Option<LogicalTime> {
         let since = sender.since;
         let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
-        let is_near =
-            |start: LogicalTime| (start..start.plus(SILENCE_STEP_MILLIS)).contains(&since);
-        if !self.silences().any(|(during, _)| is_near(during.start)) {
+        if self.silence_near(since).is_none() {
             self.record(since..since, Cause::Silence(Silence::default()));
             self.explain_silences();
         }
-        let (during, silence) =
-            self.silences().find(|(during, _)| is_near(during.start)).expect("it was recorded");
+        let (during, silence) = self.silence_near(since).expect("it was recorded");
         if listed < SILENT_SENDERS_MAX {
             silence.senders.push(sender);
             return None;
         }
         silence.unlisted += 1;
         Some(during.start)
+    }
+
+    /// The failures and the breaks that are over.
+    pub fn returns(&self) -> impl Iterator<Item = Return> {
+        self.recent.iter().filter_map(|Fault { during, cause }| match cause {
+            Cause::Failure(it @ Failure { how: How::Failed, slot: Some(_), .. }) => Some(Return {
+                away: during.start..it.back?,
+                millis: it.back?.since(during.start).saturating_add(it.unseen_millis),
+                slot: it.slot,
+                retried_by: it.retried_by(during.start)?,
+            }),
+            Cause::Break(it @ Break { is_log_full: false, .. }) => {
+                let (back, backoff) = (it.back?.time, Backoff::of_senders(it.has_grpc_senders));
+                let retried_by = back.plus(backoff.catch_up_millis(it.millis));
+                Some(Return { away: during.start..back, millis: it.millis, slot: None, retried_by })
+            }
+            _ => None,
+        })
+    }
+
+    /// Records that a steady `sender` has not come again after a [return](Return), unless that is known.
+    pub fn record_overdue(&mut self, sender: SilentSender) {
+        let is_same = |it: &SilentSender| it.connection == sender.connection;
+        if !self.silences().any(|(_, it)| it.senders.iter().any(is_same)) {
+            self.record_silence(sender);
+            let (_, silence) = self.silence_near(sender.since).expect("it was recorded");
+            (silence.is_explained, silence.is_overdue) = (false, true);
+        }
     }
 
     /// Records that one unlisted sender of the silence with this `start` is heard again at `time`, after so many real `millis`.
@@ -513,6 +538,15 @@ impl Faults {
         })
     }
 
+    /// The silence to which a sender belongs that has been silent `since` this time.
+    fn silence_near(
+        &mut self,
+        since: LogicalTime,
+    ) -> Option<(&mut Range<LogicalTime>, &mut Silence)> {
+        self.silences()
+            .find(|(it, _)| (it.start..it.start.plus(SILENCE_STEP_MILLIS)).contains(&since))
+    }
+
     /// While only a receiver's replies are lost, each retransmission ends a silence and a new one begins. So a failure explains the
     /// silences that begin until its senders' first retry.
     fn explain_silences(&mut self) {
@@ -521,7 +555,7 @@ impl Faults {
             let until = since.plus(FIRST_RETRY_MILLIS);
             since.minus(LOSS_MILLIS_MIN)..it.back.map_or(until, |back| back.min(until))
         }));
-        for (during, silence) in self.silences() {
+        for (during, silence) in self.silences().filter(|(_, it)| !it.is_overdue) {
             silence.is_explained |= explained.iter().any(|it| it.contains(&during.start));
         }
     }

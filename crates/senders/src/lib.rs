@@ -44,6 +44,6 @@ pub use losses::{Loss, UnderWay};
 pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};
 pub use progress::{
-    FORGOTTEN_MILLIS, LEASE_MILLIS, LOST_PROBE_MILLIS_MAX, NOTED_AGAIN_MILLIS, Silence,
+    FORGOTTEN_MILLIS, LEASE_MILLIS, LOST_PROBE_MILLIS_MAX, NOTED_AGAIN_MILLIS, Return, Silence,
     SilentSender,
 };

@@ -14,14 +14,15 @@
 //! A dead sender and one that is cut off are both silent, so the lease only chooses between a wait and a mark.
 //!
 //! A delay that begins with a fault of `etg` is *explained*, and adds nothing to that fault's wait. If senders are declared to leave a
-//! failed receiver, an explained silence has no effect at all, so that the loss of a machine or a zone heals within a minute.
+//! failed receiver, an explained silence has no effect at all, so that the loss of a machine or a zone heals within a minute. But a
+//! receiver that is back explains nothing once all senders have had their [retry](Return).
 //!
 //! For example, a sender's link is cut at 100 s and is back at 120 s. The sender may rest for up to 37.5 s, so every trace that was
 //! under way at 100 s or begins later waits until a reach after 157.5 s, and is marked.
 
 use std::ops::Range;
 
-use etg_stream::{LogicalTime, Moment};
+use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::backoff::{Backoff, LOSS_MILLIS_MIN};
@@ -53,12 +54,15 @@ pub struct Silence {
     pub millis: u64,
     /// It has begun with a receiver's failure.
     pub is_explained: bool,
+    /// It has outlasted the retries after that failure, which therefore explains it no longer.
+    #[serde(default)]
+    pub is_overdue: bool,
 }
 
 /// One sender of a [`Silence`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SilentSender {
-    /// The ID of its connection.
+    /// The ID of its connection, or the hash of its address if that connection has gone with its receiver.
     pub connection: u32,
     /// The ID of a resource that it has delivered.
     pub resource: u32,
@@ -67,6 +71,19 @@ pub struct SilentSender {
     /// That resource has come again. This ends the wait. But instances of a service can share a resource, so traces are marked
     /// for as long as the receiver goes on probing the connection, which is the lease.
     pub has_moved: bool,
+}
+
+/// A fault after which a receiver is accepting again at the address that its senders know.
+#[derive(Clone, Debug)]
+pub struct Return {
+    /// From the fault's start to its end.
+    pub away: Range<LogicalTime>,
+    /// The real length of that time.
+    pub millis: u64,
+    /// The slot of the receiver, unless all were away.
+    pub slot: Option<StreamId>,
+    /// By then each of its senders has tried again.
+    pub retried_by: LogicalTime,
 }
 
 impl Silence {

@@ -9,7 +9,7 @@ mod packing;
 mod progress;
 mod rules;
 
-use etg_core::{BlockEntry, Exposures, Plan, Settings};
+use etg_core::{BlockEntry, Exposures, Plan, ResourceId, Settings};
 use etg_senders::Faults;
 use etg_stream::LogicalTime;
 
@@ -35,6 +35,11 @@ impl SenderEvidence {
     pub fn replay(&mut self, block: &BlockEntry) {
         self.deliveries.add(block);
         self.deliveries.forget_before(block.entered.start);
+    }
+
+    /// Whether `resource` is known to have come to some receiver `after` this time.
+    pub fn has_come(&self, resource: ResourceId, after: LogicalTime) -> bool {
+        self.deliveries.earliest(resource, after, |_, came| after < came.end).is_some()
     }
 
     /// Takes in the newest `plan`.

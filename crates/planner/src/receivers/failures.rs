@@ -1,15 +1,14 @@
 //! Records the refusals and the failures of single receivers, and until when their senders may have been stranded.
 
-use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState};
+use etg_core::{ReceiverHealth, ReceiverReport, ReceiverState, SenderFact};
 use etg_senders::{
     BACKOFF_MILLIS_FIRST, Cause, CutOff, FAILOVER_MILLIS, Failure, Faults, How, LOSS_MILLIS_MIN,
     Loss, SENDER_TIMEOUT_MILLIS,
 };
-use etg_stream::{LogicalTime, Moment};
+use etg_stream::{LogicalTime, Moment, StreamId};
 
 use super::Receivers;
 use super::process::{CutTimes, Process, Refused};
-use crate::senders::STEADY_FOR_MILLIS;
 
 /// Once no request has been accepted for this long, nothing shows that senders still reach a receiver.
 const LULL_MILLIS_MIN: u64 = 5_000;
@@ -144,6 +143,15 @@ impl Receivers {
         }
     }
 
+    /// The slots of the receivers that keep reporting that their replies are lost.
+    pub fn unheard_slots(&self) -> Vec<StreamId> {
+        let is_unheard = |it: &&Process| {
+            !it.is_silent(self.now)
+                && it.report.is_some_and(|it| it.state == ReceiverState::RepliesLost)
+        };
+        self.known.values().filter(is_unheard).filter_map(Process::used_slot).collect()
+    }
+
     /// Some receiver has noted a steady sender by this `time`.
     pub fn on_steady_sender(&mut self, time: LogicalTime) {
         self.shared.steady_at = self.shared.steady_at.max(Some(time));
@@ -154,7 +162,10 @@ impl Receivers {
     pub(super) fn record_unheard(&self, times: CutTimes, faults: &mut Faults) {
         let unheard = faults.failures().filter(|(since, failure)| {
             failure.how != How::LogFull
-                && self.shared.steady_at.is_some_and(|it| since.since(it) <= STEADY_FOR_MILLIS)
+                && self
+                    .shared
+                    .steady_at
+                    .is_some_and(|it| since.since(it) <= SenderFact::STEADY_FOR_MILLIS)
                 && since.since(self.shared.accepted_after) <= SENDER_TIMEOUT_MILLIS
                 && !self.is_any_reached(*since)
                 && times.requested.since(*since) < times.patience_millis

@@ -1,30 +1,32 @@
 //! Follows the progress of each sender, and notes it in the log as [facts](SenderFact). No cause is diagnosed.
 //!
-//! A sender's progress is the end of the newest spans that it has delivered. One request proves nothing, so everything goes by the
+//! A sender's progress is the end of the newest spans that it has delivered. One request proves little, so nearly everything goes by the
 //! last three.
 //!
 //! - A sender is *steady* once it has delivered fresh spans for 8 s without a long pause. If its spans are always older or newer than
 //!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one, also if the sender pauses.
 //! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
 //!   before. So long batches are never late, and neither are old spans among fresh ones.
+//! - If it has a usual age, one such request counts after a pause, as the next may be long in coming too. Not so with an SDK, which sends a
+//!   few old spans whenever its process wakes from a suspension.
 //! - If it mixes old requests with fresh ones, as when its hosts' clocks differ, only the fresh ones count. A queue delays those too.
 //! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
 //!
 //! For example, a Collector's requests are usually 0.2 s old. From 100 s on its link carries only half of them. At 112 s they are 6 s
 //! old, and it is noted as late twice a second. If its clock is set back by 6 s instead, it has rewound.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
-use etg_core::{Notice, SenderFact, SenderId};
+use etg_core::{Notice, ResourceId, SenderAddress, SenderFact, SenderId};
 use etg_senders::LOSS_MILLIS_MIN;
 use tokio::time::Instant;
 
 const LATE_MILLIS_MIN: i64 = SenderFact::LATE_MILLIS_MIN;
-/// An SDK that has spans exports every 5 s.
-const PAUSE_MILLIS_MAX: i64 = 7_500;
+const PAUSE_MILLIS_MAX: i64 = SenderFact::PAUSE_MILLIS_MAX as i64;
 /// A sender with fresh spans is steady after this long, and so many requests.
-const STEADY_MILLIS_MIN: i64 = 8_000;
+const STEADY_MILLIS_MIN: i64 = SenderFact::STEADY_MILLIS_MIN as i64;
 const STEADY_REQUESTS_MIN: u32 = 5;
 /// Any other age is usual once it has moved by less than the second time within the first.
 const STANDSTILL_MILLIS_MIN: i64 = 60_000;
@@ -37,11 +39,15 @@ const PASSED_OVER_MILLIS_MAX: i64 = 5_000;
 const MIXED_FOR_MILLIS: i64 = 60_000;
 /// The usual age may rise by a millisecond in so many, which is more than clocks drift.
 const DRIFT_DIVISOR: i64 = 500;
+/// One note has traces wait for 3 s, in which three requests come that are closer together than this.
+const SPARSE_GAP_MILLIS_MIN: i64 = 1_000;
 const LATE_EVERY_MILLIS: i64 = 500;
 /// Beyond so many in a second, only a sender is noted as late that is later than all those.
 const LATE_PER_SECOND_MAX: u32 = 64;
 /// So many senders are followed, in about 4 MB. Connections may take all places, and resources half of them.
 const SENDERS_MAX: usize = 16 << 10;
+/// So many Collectors are noted in each period.
+const COLLECTORS_MAX: usize = 1 << 10;
 const FORGOTTEN_AFTER_MILLIS: i64 = 60_000;
 
 /// One request. All times are milliseconds on the receiver's wall clock, or on that of the spans' host.
@@ -82,6 +88,7 @@ struct Track {
     rewound_since: Option<i64>,
     steady_noted_at: i64,
     late_noted_at: i64,
+    is_sdk: bool,
 }
 
 impl Track {
@@ -97,6 +104,7 @@ impl Track {
             rewound_since: None,
             steady_noted_at: i64::MIN,
             late_noted_at: i64::MIN,
+            is_sdk: false,
         }
     }
 
@@ -117,6 +125,8 @@ impl Track {
         }
         let [_, earlier, last] = self.recent;
         let gap_millis = now - last.arrived_at;
+        let is_newest = ended_at > self.newest_end.max(earlier.ended_at).max(last.ended_at);
+        let is_sparse = gap_millis >= SPARSE_GAP_MILLIS_MIN;
         self.recent =
             [earlier, last, Sample { ended_at, arrived_at: now, previous_at, gap_millis }];
         let (end, age) =
@@ -138,20 +148,29 @@ impl Track {
             *self = Self::new(ended_at, now);
             return usual_age.map(|_| SenderFact::Rewound(sender));
         }
-        if self.is_steady(age, is_usual, now) {
+        let (is_steady, gap_millis) =
+            (self.is_steady(age, is_usual, now), self.median(|it| it.gap_millis));
+        let late_from = usual_age.unwrap_or(0) + LATE_MILLIS_MIN;
+        let is_last_late = usual_age.is_some()
+            && !self.is_sdk
+            && is_sparse
+            && is_newest
+            && now - gap_millis - ended_at > late_from;
+        if is_steady && !is_last_late {
             let usual_age = self.usual_age_at(now)?;
             let is_due =
                 self.steady_noted_at <= now - SenderFact::STEADY_EVERY_MILLIS as i64 || !is_usual;
             self.steady_noted_at = if is_due { now } else { self.steady_noted_at };
             return is_due.then_some(SenderFact::Steady(sender, usual_age));
         }
-        let late_from = usual_age.unwrap_or(0) + LATE_MILLIS_MIN;
-        let is_late = progress > 0
-            && self.recent.iter().all(|it| it.previous_at - it.ended_at > late_from)
-            && self.late_noted_at <= now - LATE_EVERY_MILLIS;
+        let are_all_late =
+            progress > 0 && self.recent.iter().all(|it| it.previous_at - it.ended_at > late_from);
+        let is_late =
+            (are_all_late || is_last_late) && self.late_noted_at <= now - LATE_EVERY_MILLIS;
         self.late_noted_at = if is_late { now } else { self.late_noted_at };
-        let gap_millis = self.median(|it| it.gap_millis) as u32;
-        is_late.then_some(SenderFact::Late { sender, age_millis: age, gap_millis })
+        let (age_millis, gap_millis) =
+            (if are_all_late { age } else { now - ended_at }, gap_millis as u32);
+        is_late.then_some(SenderFact::Late { sender, age_millis, gap_millis })
     }
 
     /// Whether a request whose newest span `ended_at` this time is an old one among fresh ones.
@@ -210,6 +229,8 @@ pub struct Progress {
     predates: Option<SenderFact>,
     tracks: HashMap<SenderId, Track>,
     pruned_at: i64,
+    /// When the present period began, and the Collectors that have been noted in it.
+    collectors: (i64, HashSet<IpAddr>),
     /// The present second, how many senders were noted as late in it, and the latest of them by its own usual age.
     late: (i64, u32, i64),
     long_timeout: Repeated,
@@ -244,8 +265,20 @@ impl Progress {
         self.long_timeout.has_occurred = true;
     }
 
+    /// A Collector at `address` has sent a request that begins with `resource`. Returns the fact to store with it, if one is due.
+    pub fn on_collector(&mut self, address: IpAddr, resource: ResourceId) -> Option<SenderFact> {
+        let now = self.started?.0.elapsed().as_millis() as i64;
+        let (began_at, noted) = &mut self.collectors;
+        if now - *began_at >= SenderFact::COLLECTOR_EVERY_MILLIS as i64 {
+            *began_at = now;
+            noted.clear();
+        }
+        (noted.len() < COLLECTORS_MAX && noted.insert(address))
+            .then(|| SenderFact::Collector(SenderAddress::of(address), resource))
+    }
+
     /// Takes in a request of these `senders` whose newest span `ended_at` this time, and returns the facts to store with it.
-    pub fn add(&mut self, senders: [SenderId; 2], ended_at: u64) -> Vec<SenderFact> {
+    pub fn add(&mut self, senders: [SenderId; 2], ended_at: u64, is_sdk: bool) -> Vec<SenderFact> {
         let Some((started, started_at)) = self.started else { return Vec::new() };
         let now = started_at + started.elapsed().as_millis() as i64;
         if now - self.pruned_at >= FORGOTTEN_AFTER_MILLIS / 4 {
@@ -253,7 +286,7 @@ impl Progress {
             self.pruned_at = now;
         }
         let mut facts = Vec::from_iter(
-            senders.into_iter().filter_map(|it| self.follow(it, ended_at as i64, now)),
+            senders.into_iter().filter_map(|it| self.follow(it, is_sdk, ended_at as i64, now)),
         );
         let well_before_start = (started_at as u64).saturating_sub(LOSS_MILLIS_MIN);
         if let Some(log_made_at) =
@@ -269,7 +302,13 @@ impl Progress {
         facts
     }
 
-    fn follow(&mut self, sender: SenderId, ended_at: i64, now: i64) -> Option<SenderFact> {
+    fn follow(
+        &mut self,
+        sender: SenderId,
+        is_sdk: bool,
+        ended_at: i64,
+        now: i64,
+    ) -> Option<SenderFact> {
         let Some(track) = self.tracks.get_mut(&sender) else {
             let is_connection = matches!(sender, SenderId::Connection(_));
             if self.tracks.len() < if is_connection { SENDERS_MAX } else { SENDERS_MAX / 2 } {
@@ -279,6 +318,7 @@ impl Progress {
             }
             return None;
         };
+        track.is_sdk = is_sdk;
         let fact = track.add(sender, ended_at, now)?;
         let SenderFact::Late { age_millis, .. } = fact else { return Some(fact) };
         let millis = track.usual_age_at(now).map_or(0, |it| age_millis - it);
@@ -293,7 +333,9 @@ impl Progress {
 }
 
 /// Whether `agent` is the `User-Agent` of a Collector's exporter, which ends with its platform, as in `otelcol/0.165.0 (linux/amd64)`.
+/// Its gRPC library adds its own name to that.
 pub fn is_collector(agent: &str) -> bool {
+    let agent = agent.split_once(" grpc-go/").map_or(agent, |it| it.0);
     let platform = agent.strip_suffix(')').and_then(|it| it.rsplit_once(" (")?.1.split_once('/'));
     let is_name = |it: &str| it.bytes().all(|it| it.is_ascii_lowercase() || it.is_ascii_digit());
     platform.is_some_and(|(system, processor)| is_name(system) && is_name(processor))

@@ -118,7 +118,7 @@ async fn only_live_traffic_with_a_span_from_after_the_log_was_made_predates_a_re
         let mut progress = Progress::default();
         progress.start(at(1_000), Some(at(900)));
         let senders = [SenderId::Connection(ConnectionId(1)), SENDER];
-        ends.map(|it| progress.add(senders, it * 1_000)).concat()
+        ends.map(|it| progress.add(senders, it * 1_000, false)).concat()
     };
     assert_eq!(
         predates([950, 1_000]),
@@ -133,7 +133,8 @@ async fn only_live_traffic_with_a_span_from_after_the_log_was_made_predates_a_re
 async fn a_connection_for_which_there_is_no_room_is_noted() {
     let mut progress = Progress::default();
     progress.start(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000), None);
-    let mut add = |id| progress.add([SenderId::Connection(ConnectionId(id)), SENDER], 1_000_000);
+    let mut add =
+        |id| progress.add([SenderId::Connection(ConnectionId(id)), SENDER], 1_000_000, false);
     assert!((1..SENDERS_MAX as u32).all(|id| add(id).is_empty()));
     assert_eq!(add(0), [SenderFact::TooManyConnections]);
 }
@@ -143,6 +144,7 @@ fn a_collector_is_told_from_sdks_by_its_user_agent() {
     assert!(
         is_collector("OpenTelemetry Collector Contrib/0.165.0 (linux/amd64)")
             && is_collector("/ (darwin/arm64)")
+            && is_collector("otelcol/0.165.0 (linux/amd64) grpc-go/1.75.0")
     );
     assert!(
         !is_collector("OTel-OTLP-Exporter-Python/1.38.0")
@@ -188,4 +190,33 @@ fn scattered_clocks_make_no_steady_sender_late_even_when_the_fastest_leaves() {
     let is_rewound = |it: &SenderFact| matches!(it, SenderFact::Rewound(_));
     let known_during = steady(&facts)[0]..=seconds_of(&facts, is_rewound)[0];
     assert!(!late(&facts).iter().any(|it| known_during.contains(it)), "{facts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_collector_is_noted_every_two_seconds() {
+    let (mut progress, mut noted) = (Progress::default(), Vec::new());
+    progress.start(SystemTime::UNIX_EPOCH, None);
+    for step in 0..50 {
+        let address = IpAddr::from([10, 0, 0, step % 2]);
+        noted.extend(progress.on_collector(address, ResourceId(1)).map(|_| step));
+        tokio::time::advance(Duration::from_millis(100)).await;
+    }
+    assert_eq!(noted, [0, 1, 20, 21, 40, 41]);
+}
+
+/// Its requests are 5 s apart, and from the spans of 60 s on each takes 20 s longer on its way.
+#[test]
+fn a_steady_sender_whose_delay_begins_suddenly_is_late_from_its_first_old_request_on() {
+    for (is_sdk, expected) in [(false, [80, 85, 90]), (true, [95, 100, 105])] {
+        let mut track = Track { is_sdk, ..Track::new(START, START) };
+        let mut add = |ended: i64| {
+            let at = ended + if ended < 60_000 { 0 } else { 20_000 };
+            Some((at / 1_000, track.add(SENDER, START + ended, START + at)?))
+        };
+        let facts = Vec::from_iter((5_000..100_000).step_by(5_000).filter_map(&mut add));
+        assert_eq!(late(&facts)[..3], expected);
+        let first = facts.iter().find(|it| it.0 == expected[0]).map(|it| it.1);
+        let fact = SenderFact::Late { sender: SENDER, age_millis: 20_000, gap_millis: 5_000 };
+        assert_eq!(first, Some(fact));
+    }
 }

@@ -135,3 +135,19 @@ fn with_a_failover_traces_wait_for_all_senders_once_one_is_back_from_an_unseen_c
     let script = script.fault(30.0..90.0, SenderCut(0)).fault(30.0..75.0, SenderCut(1));
     script.keeps_traces_whole().check();
 }
+
+/// The requests of sender 0 are 5 s apart, and from 60 s on each is 20 s late. The first of those enters at 80 s, and the fourth at 95 s.
+#[test]
+fn traces_wait_for_a_steady_sender_from_its_first_late_request_on() {
+    let add = |script: Script, at: u32| {
+        let (ended, delay) = (f64::from(at), if at < 60 { 0.0 } else { 20.0 });
+        let late = SdkSpan::new(Role::Internal).enters(0, ended + delay).ended_at(ended);
+        let error = SdkSpan::new(Role::Server).failed().enters(1, ended).ended_at(ended);
+        if at < 75 {
+            script.sdk_trace(&[late])
+        } else {
+            script.sdk_trace(&[error, late.child_of(0)])
+        }
+    };
+    (5..100).step_by(5).fold(cluster(1), add).keeps_traces_whole().check();
+}

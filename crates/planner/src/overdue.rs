@@ -1,0 +1,186 @@
+//! Finds the steady Collectors that are heard nowhere after a receiver's fault, although that receiver runs.
+//!
+//! A receiver notices a silent sender by probing its connection. A restart ends that, and the new process knows no sender. So receivers
+//! note each Collector's address every two seconds. One that has delivered until the fault, and is heard nowhere by the time that all
+//! senders have [retried](Return), is recorded as silent from its last note on. After a quick restart, the wait for the failover has
+//! released no trace by then.
+//!
+//! The same goes for the Collectors of a receiver that keeps reporting that its replies are lost, once they have been unheard for 12 s.
+//! Nothing suggests that they have died with it. Those of a receiver that stays silent may have, so other traces do not wait for them.
+//!
+//! An address can change, as behind a proxy. So a Collector also counts as heard if one of its last resources has come.
+//!
+//! For example, a Collector's link is cut at 100 s, and its receiver is restarted from 100.5 s to 101 s. The others have retried by
+//! 110 s. At 113 s that Collector is overdue, and all traces from 94 s on wait until it is heard, as if its receiver had stayed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use etg_core::{BlockEntry, ResourceId, SenderAddress, SenderFact};
+use etg_senders::{FAILOVER_MILLIS, FORGOTTEN_MILLIS, Faults, LEASE_MILLIS, Return, SilentSender};
+use etg_stream::{LogicalTime, StreamId};
+
+/// A retry is in an indexed block within this time. A receiver finds a silence within it too.
+const NOTICING_MILLIS: u64 = 3_000;
+/// A Collector that leaves a receiver whose replies are lost is mostly heard before this. After it, the failover has released traces.
+const UNHEARD_MILLIS: Range<u64> = 12_000..FAILOVER_MILLIS;
+const GAP_MILLIS_MAX: u64 = SenderFact::COLLECTOR_EVERY_MILLIS + SenderFact::PAUSE_MILLIS_MAX;
+const RESOURCES_MAX: usize = 4;
+/// So many Collectors are remembered, in about 2 MB.
+const REMEMBERED_MAX: usize = 16 << 10;
+
+/// What the notes say of one Collector.
+#[derive(Debug, Default)]
+struct Collector {
+    /// Since then no note has followed a long pause.
+    running_since: LogicalTime,
+    /// When that had last gone on for long enough.
+    steady_at: Option<LogicalTime>,
+    /// When the last note has entered, at which slot, and how long after the one before.
+    noted_at: LogicalTime,
+    slot: Option<StreamId>,
+    gap_millis: u64,
+    /// The newest is last.
+    resources: VecDeque<ResourceId>,
+    /// Since the last note its silence has been recorded, or one of its resources has come.
+    is_judged: bool,
+}
+
+impl Collector {
+    /// Whether it has delivered until `fault`, and not since.
+    fn has_ceased_with(&self, fault: &Return) -> bool {
+        fault.slot.is_none_or(|it| Some(it) == self.slot)
+            && fault.away.start <= self.noted_at.plus(self.gap_millis + NOTICING_MILLIS)
+            && self.noted_at <= fault.away.end
+    }
+
+    fn was_steady(&self) -> bool {
+        self.steady_at.is_some_and(|it| self.noted_at.since(it) <= SenderFact::STEADY_FOR_MILLIS)
+    }
+}
+
+/// The Collectors that have lately delivered. A new planner learns them again from the plans.
+#[derive(Debug, Default)]
+pub struct Collectors {
+    known: BTreeMap<SenderAddress, Collector>,
+}
+
+impl Collectors {
+    /// Takes in that `block` has a note of the Collector at `address`. If that ends a long pause, this returns its length.
+    pub fn note(
+        &mut self,
+        address: SenderAddress,
+        resource: ResourceId,
+        block: &BlockEntry,
+    ) -> Option<u64> {
+        if self.known.len() >= REMEMBERED_MAX && !self.known.contains_key(&address) {
+            return None;
+        }
+        let (it, now) = (self.known.entry(address).or_default(), block.entered.end);
+        let pause_millis = it.slot.map(|_| now.since(it.noted_at));
+        match pause_millis {
+            Some(millis @ ..=GAP_MILLIS_MAX) => it.gap_millis = millis,
+            _ => it.running_since = now,
+        }
+        if now.since(it.running_since) >= SenderFact::STEADY_MILLIS_MIN {
+            it.steady_at = Some(now);
+        }
+        (it.noted_at, it.slot, it.is_judged) =
+            (it.noted_at.max(now), Some(block.indexed.block.stream), false);
+        it.resources.retain(|&known| known != resource);
+        it.resources.push_back(resource);
+        it.resources.drain(..it.resources.len().saturating_sub(RESOURCES_MAX));
+        pause_millis.filter(|&it| it > GAP_MILLIS_MAX)
+    }
+
+    /// Records those in `faults` that are overdue `now`, and returns whether there was any. The receivers of the `unheard_slots` report that
+    /// their replies are lost. `has_come` tells whether a resource has been delivered after a time.
+    pub fn record_overdue(
+        &mut self,
+        now: LogicalTime,
+        unheard_slots: &[StreamId],
+        faults: &mut Faults,
+        has_come: impl Fn(ResourceId, LogicalTime) -> bool,
+    ) -> bool {
+        // After a longer absence no sender counts as steady. Senders have often been stopped with the cluster then.
+        let is_due = |it: &Return| {
+            it.millis <= SenderFact::STEADY_FOR_MILLIS
+                && it.retried_by.plus(NOTICING_MILLIS) <= now
+                && now.since(it.away.start) < LEASE_MILLIS
+        };
+        let (returns, mut is_any_overdue) =
+            (Vec::from_iter(faults.returns().filter(is_due)), false);
+        if returns.is_empty() && unheard_slots.is_empty() {
+            return false;
+        }
+        for (address, it) in self.known.iter_mut().filter(|it| it.1.was_steady() && !it.1.is_judged)
+        {
+            let is_stuck = it.slot.is_some_and(|slot| unheard_slots.contains(&slot))
+                && UNHEARD_MILLIS.contains(&now.since(it.noted_at));
+            // Its old receiver may have noted its resources until the end of this time.
+            let during = match returns.iter().find(|fault| it.has_ceased_with(fault)) {
+                Some(fault) => it.noted_at.min(fault.away.start)..fault.away.end,
+                None if is_stuck => it.noted_at..it.noted_at.plus(NOTICING_MILLIS),
+                None => continue,
+            };
+            it.is_judged = true;
+            if !it.resources.iter().any(|&it| has_come(it, during.end)) {
+                let resource = it.resources.back().expect("each note has one").0;
+                let (connection, since) = (address.0, during.start);
+                faults.record_overdue(SilentSender {
+                    connection,
+                    resource,
+                    since,
+                    has_moved: false,
+                });
+                is_any_overdue = true;
+            }
+        }
+        is_any_overdue
+    }
+
+    pub fn forget_old(&mut self, now: LogicalTime) {
+        self.known.retain(|_, it| now.since(it.noted_at) <= FORGOTTEN_MILLIS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_core::Notice;
+
+    use super::*;
+    use crate::exposing::tests::block_with;
+
+    /// The second in which a Collector is overdue that is noted at slot 0 in these `seconds`, if the receiver of `slot` reports lost
+    /// replies from `reported_from` on.
+    fn overdue_at(seconds: &[u64], slot: u32, reported_from: u64) -> Option<u64> {
+        let (mut collectors, mut faults) = (Collectors::default(), Faults::default());
+        for &second in seconds {
+            let block = block_with((second, 0, Notice::Delivered(ResourceId(7))));
+            collectors.note(SenderAddress(9), ResourceId(7), &block);
+        }
+        (reported_from..200).find(|it| {
+            collectors.record_overdue(
+                LogicalTime(it * 1_000),
+                &[StreamId(slot)],
+                &mut faults,
+                |_, _| false,
+            )
+        })
+    }
+
+    #[test]
+    fn a_steady_collector_that_stays_with_a_receiver_whose_replies_are_lost_is_overdue_before_the_failover_ends()
+     {
+        let steady = [90, 92, 94, 96, 98, 100];
+        assert_eq!(overdue_at(&steady, 0, 104), Some(112));
+        assert_eq!(
+            overdue_at(&[70, 75, 80, 100], 0, 104),
+            Some(112),
+            "losses have held it up before"
+        );
+        assert_eq!(overdue_at(&[60, 80, 100], 0, 104), None, "it was never steady");
+        assert_eq!(overdue_at(&steady, 1, 104), None, "it is idle at another receiver");
+        assert_eq!(overdue_at(&steady, 0, 130), None, "the whole machine was cut off");
+    }
+}
