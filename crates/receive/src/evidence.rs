@@ -20,13 +20,14 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use etg_core::{ConnectionId, Notice, ResourceId, SenderFact};
 use etg_log::{Appender, Request};
-use etg_senders::LOSS_MILLIS_MIN;
+use etg_senders::{LEASE_MILLIS, LOSS_MILLIS_MIN, LOST_PROBE_MILLIS_MAX};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -69,7 +70,9 @@ struct Noted {
     resource: ResourceId,
     /// Since when it has been silent, if it is.
     silent_since: Option<Instant>,
-    /// How long that silence had lasted when it was last noted as an SDK's.
+    /// The last silence that was more than a lost probe.
+    last_silence: Option<Range<Instant>>,
+    /// How long the present silence had lasted when it was last noted as an SDK's.
     sdk_silent_for: Option<Duration>,
     /// When its first request came, unless another connection has delivered its resource here. Many senders can share a resource, as
     /// browsers do, and one that vanishes must not hold the traces of all.
@@ -226,6 +229,7 @@ impl Evidence {
         }
         match (noted.silent_since, silent_for) {
             (None, Some(time)) => {
+                let time = noted.with_last_silence(time);
                 noted.silent_since = Instant::now().checked_sub(time).or(Some(Instant::now()));
                 if !is_sdk {
                     let millis = millis(time);
@@ -234,6 +238,8 @@ impl Evidence {
             }
             (Some(since), None) => {
                 (noted.silent_since, noted.sdk_silent_for) = (None, None);
+                let is_long = since.elapsed() > Duration::from_millis(LOST_PROBE_MILLIS_MAX);
+                noted.last_silence = is_long.then(|| since..Instant::now());
                 self.note_fact(SenderFact::Reachable(connection, millis(since.elapsed())));
             }
             _ => return,
@@ -335,6 +341,7 @@ impl Noted {
             is_closed,
             resource: ResourceId(0),
             silent_since,
+            last_silence: None,
             sdk_silent_for: None,
             moved_here_at: None,
             is_broken,
@@ -343,6 +350,16 @@ impl Noted {
             answered_at: None,
             stale_until,
         }
+    }
+
+    /// The length of a silence that has lasted this `time`, together with the last one if it is a [relapse](RELAPSE_WITHIN). Traces wait
+    /// only for the silences that begin within their reach, and for each no longer than the lease.
+    fn with_last_silence(&self, time: Duration) -> Duration {
+        let last = self.last_silence.as_ref().filter(|it| {
+            it.end.elapsed() <= time + RELAPSE_WITHIN
+                && it.start.elapsed() < Duration::from_millis(LEASE_MILLIS)
+        });
+        last.map_or(time, |it| it.start.elapsed().max(time))
     }
 
     /// Its own ID and those of its siblings.
@@ -560,6 +577,31 @@ mod tests {
         assert_eq!(facts(true, 1), [2_000, 4_000, 8_000].map(of_sdk));
         for others in [facts(false, 1), facts(true, 2)] {
             assert!(matches!(others[..], [SenderFact::Silent { .. }]), "{others:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn silences_between_which_only_a_retransmission_has_come_are_one() {
+        for (first_seconds, heard_seconds, expected) in
+            [(3, 2, [7_000, 10_000]), (3, 9, [2_000, 5_000]), (0, 2, [2_000, 5_000])]
+        {
+            let evidence = evidence();
+            evidence.may_note_facts.store(true, Relaxed);
+            let (trail, connection) = connect(&evidence, 1, [1]);
+            for (silent_seconds, heard_seconds) in [(first_seconds, heard_seconds), (3, 0)] {
+                evidence.state.lock().unwrap().unwritten.clear();
+                evidence.on_probed(&trail, Some(Duration::from_secs(2)));
+                sleep(Duration::from_secs(silent_seconds)).await;
+                evidence.on_probed(&trail, None);
+                sleep(Duration::from_secs(heard_seconds)).await;
+            }
+            let facts = [
+                SenderFact::Silent { connection, resource: ResourceId(1), millis: expected[0] },
+                SenderFact::Reachable(connection, expected[1]),
+            ];
+            let notices =
+                Vec::from_iter(evidence.state.lock().unwrap().unwritten.iter().map(|it| it.1));
+            assert!(facts.iter().all(|&it| notices.contains(&Notice::Sender(it))), "{notices:?}");
         }
     }
 
