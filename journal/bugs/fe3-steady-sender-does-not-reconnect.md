@@ -26,7 +26,8 @@ After a quick restart that is known after 13 s, and the failover holds all trace
 | Not chosen | Why not |
 |---|---|
 | Await each steady resource that does not come again | Some pod always exits just before a restart |
-| Go by the address alone | Behind a proxy it changes. So a Collector also counts as heard by one of its last four resources |
+| Go by the address alone | Behind a proxy it changes. So one of its last four resources also ends the wait |
+| Let such a resource end the marks too | Gateways behind a balancer share their resources, as an independent reading pointed out |
 | Record the silence with the failure, and end it when the sender is heard | Every killed receiver would then mark traces |
 | Await every sender that is no SDK | A job with an unknown `User-Agent` that ends just before a restart would cost two minutes |
 

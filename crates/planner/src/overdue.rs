@@ -8,7 +8,8 @@
 //! The same goes for the Collectors of a receiver that keeps reporting that its replies are lost, once they have been unheard for 12 s.
 //! Nothing suggests that they have died with it. Those of a receiver that stays silent may have, so other traces do not wait for them.
 //!
-//! An address can change, as behind a proxy. So a Collector also counts as heard if one of its last resources has come.
+//! An address can change, as behind a proxy. So no trace waits for a Collector if one of its last resources has come. But gateways
+//! behind a balancer forward the same resources, so traces are still marked, until its address is heard or the lease ends.
 //!
 //! For example, a Collector's link is cut at 100 s, and its receiver is restarted from 100.5 s to 101 s. The others have retried by
 //! 110 s. At 113 s that Collector is overdue, and all traces from 94 s on wait until it is heard, as if its receiver had stayed.
@@ -42,7 +43,7 @@ struct Collector {
     gap_millis: u64,
     /// The newest is last.
     resources: VecDeque<ResourceId>,
-    /// Since the last note its silence has been recorded, or one of its resources has come.
+    /// Its silence since the last note has been recorded.
     is_judged: bool,
 }
 
@@ -124,17 +125,11 @@ impl Collectors {
                 None => continue,
             };
             it.is_judged = true;
-            if !it.resources.iter().any(|&it| has_come(it, during.end)) {
-                let resource = it.resources.back().expect("each note has one").0;
-                let (connection, since) = (address.0, during.start);
-                faults.record_overdue(SilentSender {
-                    connection,
-                    resource,
-                    since,
-                    has_moved: false,
-                });
-                is_any_overdue = true;
-            }
+            let has_moved = it.resources.iter().any(|&it| has_come(it, during.end));
+            let resource = it.resources.back().expect("each note has one").0;
+            let (connection, since) = (address.0, during.start);
+            faults.record_overdue(SilentSender { connection, resource, since, has_moved });
+            is_any_overdue = true;
         }
         is_any_overdue
     }
@@ -147,18 +142,24 @@ impl Collectors {
 #[cfg(test)]
 mod tests {
     use etg_core::Notice;
+    use etg_senders::{SenderModel, UnderWay};
 
     use super::*;
     use crate::exposing::tests::block_with;
 
-    /// The second in which a Collector is overdue that is noted at slot 0 in these `seconds`, if the receiver of `slot` reports lost
-    /// replies from `reported_from` on.
-    fn overdue_at(seconds: &[u64], slot: u32, reported_from: u64) -> Option<u64> {
-        let (mut collectors, mut faults) = (Collectors::default(), Faults::default());
+    fn collectors(seconds: &[u64]) -> Collectors {
+        let mut collectors = Collectors::default();
         for &second in seconds {
             let block = block_with((second, 0, Notice::Delivered(ResourceId(7))));
             collectors.note(SenderAddress(9), ResourceId(7), &block);
         }
+        collectors
+    }
+
+    /// The second in which a Collector is overdue that is noted at slot 0 in these `seconds`, if the receiver of `slot` reports lost
+    /// replies from `reported_from` on.
+    fn overdue_at(seconds: &[u64], slot: u32, reported_from: u64) -> Option<u64> {
+        let (mut collectors, mut faults) = (collectors(seconds), Faults::default());
         (reported_from..200).find(|it| {
             collectors.record_overdue(
                 LogicalTime(it * 1_000),
@@ -182,5 +183,24 @@ mod tests {
         assert_eq!(overdue_at(&[60, 80, 100], 0, 104), None, "it was never steady");
         assert_eq!(overdue_at(&steady, 1, 104), None, "it is idle at another receiver");
         assert_eq!(overdue_at(&steady, 0, 130), None, "the whole machine was cut off");
+    }
+
+    #[test]
+    fn one_whose_resources_come_by_another_address_delays_nothing_but_marks_traces_for_the_lease() {
+        let (mut collectors, mut faults) = (collectors(&[90, 95, 100]), Faults::default());
+        collectors.record_overdue(LogicalTime(112_000), &[StreamId(0)], &mut faults, |_, _| true);
+        let outages = SenderModel::default().outages(&faults, 6_000);
+        let fate = |second: u64| {
+            let entered = LogicalTime(second * 1_000);
+            let during = entered..outages.deadline(entered, 6_000);
+            let trace = UnderWay {
+                during,
+                error_after: entered,
+                began_at_millis: None,
+                do_clocks_agree: true,
+            };
+            (trace.during.end.since(entered), outages.may_have_lost(&trace))
+        };
+        assert_eq!([120, 210, 230].map(fate), [(6_000, true), (6_000, true), (6_000, false)]);
     }
 }

@@ -229,10 +229,11 @@ impl Evidence {
         }
         match (noted.silent_since, silent_for) {
             (None, Some(time)) => {
-                let time = noted.with_last_silence(time);
-                noted.silent_since = Instant::now().checked_sub(time).or(Some(Instant::now()));
-                if !is_sdk {
-                    let millis = millis(time);
+                let in_all = noted.with_last_silence(time);
+                noted.silent_since = Instant::now().checked_sub(in_all).or(Some(Instant::now()));
+                // A relapse is also a silence by itself, which has a lease of its own.
+                let lengths = [time].into_iter().chain((in_all > time).then_some(in_all));
+                for millis in lengths.filter(|_| !is_sdk).map(millis) {
                     self.note_fact(SenderFact::Silent { connection, resource, millis });
                 }
             }
@@ -597,6 +598,7 @@ mod tests {
             }
             let facts = [
                 SenderFact::Silent { connection, resource: ResourceId(1), millis: expected[0] },
+                SenderFact::Silent { connection, resource: ResourceId(1), millis: 2_000 },
                 SenderFact::Reachable(connection, expected[1]),
             ];
             let notices =

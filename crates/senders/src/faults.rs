@@ -446,6 +446,7 @@ impl Faults {
             self.record_silence(sender);
             let (_, silence) = self.silence_near(sender.since).expect("it was recorded");
             (silence.is_explained, silence.is_overdue) = (false, true);
+            silence.millis = silence.millis.max(LOSS_MILLIS_MIN);
         }
     }
 

@@ -7,7 +7,7 @@
 //!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one, also if the sender pauses.
 //! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
 //!   before. So long batches are never late, and neither are old spans among fresh ones.
-//! - If it has a usual age, one such request counts after a pause, as the next may be long in coming too. Not so with an SDK, which sends a
+//! - If it has just been steady, one such request counts after a pause, as the next may be long in coming too. Not so with an SDK, which sends a
 //!   few old spans whenever its process wakes from a suspension.
 //! - If it mixes old requests with fresh ones, as when its hosts' clocks differ, only the fresh ones count. A queue delays those too.
 //! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
@@ -86,6 +86,8 @@ struct Track {
     usual_age: Option<(i64, i64)>,
     run: Option<Run>,
     rewound_since: Option<i64>,
+    /// When it was last steady, and when that was last noted.
+    steady_at: i64,
     steady_noted_at: i64,
     late_noted_at: i64,
     is_sdk: bool,
@@ -102,6 +104,7 @@ impl Track {
             usual_age: None,
             run: None,
             rewound_since: None,
+            steady_at: i64::MIN,
             steady_noted_at: i64::MIN,
             late_noted_at: i64::MIN,
             is_sdk: false,
@@ -151,7 +154,9 @@ impl Track {
         let (is_steady, gap_millis) =
             (self.is_steady(age, is_usual, now), self.median(|it| it.gap_millis));
         let late_from = usual_age.unwrap_or(0) + LATE_MILLIS_MIN;
-        let is_last_late = usual_age.is_some()
+        self.steady_at = if is_steady { now } else { self.steady_at };
+        let is_last_late = previous_at - SenderFact::STEADY_FOR_MILLIS as i64 <= self.steady_at
+            && gap_millis <= PAUSE_MILLIS_MAX
             && !self.is_sdk
             && is_sparse
             && is_newest

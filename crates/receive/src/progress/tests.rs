@@ -220,3 +220,17 @@ fn a_steady_sender_whose_delay_begins_suddenly_is_late_from_its_first_old_reques
         assert_eq!(first, Some(fact));
     }
 }
+
+/// It has been steady for 20 s. Then its process is frozen between invocations, and sends the spans of each when it wakes for the next.
+#[test]
+fn a_collector_that_keeps_being_suspended_is_late_only_once() {
+    let (mut track, mut at, mut late_gaps) = (Track::new(START, START), START, Vec::new());
+    for gap in [1_000; 20].into_iter().chain([30_000, 50_000, 1_000, 1_000].repeat(5)) {
+        let ended = at + 100;
+        at += gap;
+        if let Some(SenderFact::Late { gap_millis, .. }) = track.add(SENDER, ended, at) {
+            late_gaps.push(gap_millis);
+        }
+    }
+    assert_eq!(late_gaps, [1_000]);
+}

@@ -7,8 +7,8 @@
 //! - A queue's lag grows by at most a second in a second. A median that moves faster has *jumped* to another clock, and the excess
 //!   stays as it was.
 //! - SDKs hold their spans for up to 5 s. So a smaller excess shows a new queue only if every recent request has it.
-//! - A queue delays a request's oldest spans as much as its newest. If only the newest get older, the traffic has thinned out, and no span
-//!   enters later than spans usually do. So an excess counts only while the oldest spans are overdue too.
+//! - A queue delays a request's oldest spans as much as its newest. If only the newest get older, and each SDK exports only a few, the
+//!   traffic has thinned out. That is no queue.
 //!
 //! For example, the usual lag is 1 s, and the median has grown to 11 s. If the hosts' clocks are now set 60 s ahead, the median jumps
 //! to -49 s, and the requests still count as queued for 10 s.
@@ -41,6 +41,8 @@ pub struct Sample {
     pub lag_millis: i64,
     /// By how much its oldest span ended before that.
     pub width_millis: i64,
+    /// See [`Ends::is_sparse`](super::Ends::is_sparse).
+    pub is_sparse: bool,
 }
 
 pub struct Lag {
@@ -177,11 +179,13 @@ impl Lag {
             .then(|| Duration::from_millis(lag_millis.abs_diff(base_millis)))
     }
 
-    /// Whether the oldest spans of several recent requests have come later than the oldest usually do. One may have a slow clock.
-    pub fn has_overdue_spans(&self) -> bool {
+    /// Whether thin traffic explains the excess. Most recent requests are then sparse, and their oldest spans have come no later than
+    /// the oldest usually do. One may have a slow clock.
+    pub fn is_thin(&self) -> bool {
         let overdue_millis = self.usual_millis() + self.usual_width_millis + GROWTH_MILLIS_MIN;
-        self.recent.iter().filter(|it| it.lag_millis + it.width_millis >= overdue_millis).count()
-            > 1
+        let overdue =
+            self.recent.iter().filter(|it| it.lag_millis + it.width_millis >= overdue_millis);
+        self.median(|it| it.is_sparse.into()) == 1 && overdue.count() <= 1
     }
 
     /// How many of the recent requests have arrived `since` then.

@@ -76,12 +76,17 @@ pub struct Ends {
     pub newest_millis: u64,
     /// By how much the oldest has ended before that.
     pub width_millis: u64,
+    /// Whether its exports have [so few spans](SPARSE_SPANS_MAX) that their newest may have been held for long by their SDKs.
+    pub is_sparse: bool,
 }
+
+/// Of so many spans that have ended within an SDK's 5 s, the newest is rarely over half a second old.
+pub const SPARSE_SPANS_MAX: usize = 32;
 
 /// That of spans which have all ended in this millisecond.
 impl From<u64> for Ends {
     fn from(newest_millis: u64) -> Self {
-        Self { newest_millis, width_millis: 0 }
+        Self { newest_millis, width_millis: 0, is_sparse: false }
     }
 }
 
@@ -181,10 +186,10 @@ impl SenderQueues {
         ends: impl Into<Ends>,
     ) -> Standing {
         let (state, now) = (&mut *self.state.lock().unwrap(), Instant::now());
-        let Ends { newest_millis, width_millis } = ends.into();
+        let Ends { newest_millis, width_millis, is_sparse } = ends.into();
         let (ended_millis, width_millis) = (newest_millis as i64, width_millis as i64);
         let lag_millis = state.lag_millis(now, ended_millis);
-        let sample = Sample { arrived_at: now, ended_millis, lag_millis, width_millis };
+        let sample = Sample { arrived_at: now, ended_millis, lag_millis, width_millis, is_sparse };
         state.senders.link(pace, resources, now);
         let (mut expected_millis, mut recovered_millis) = (None, None);
         state.senders.for_each_track(pace, resources, |track| {

@@ -152,13 +152,16 @@ async fn nor_does_a_sender_that_keeps_up_or_whose_spans_have_made_up_times() {
 }
 
 /// By how many milliseconds time is held back in each second of a minute, for a Collector that always has a request in flight. For 30 s its
-/// batches have the spans of the last 5 s. Then `ages` gives those of their newest and oldest spans, from the milliseconds since.
-async fn held_back_for_batches(ages: impl Fn(u64) -> (u64, u64)) -> Vec<u128> {
+/// batches have the spans of the last 5 s. Then `ages` gives those of their newest and oldest spans, from the milliseconds since, and they may be sparse.
+async fn held_back_for_batches(is_sparse: bool, ages: impl Fn(u64) -> (u64, u64)) -> Vec<u128> {
     let (queues, pace, mut held) = (SenderQueues::default(), Pace::default(), Vec::new());
     for millis in (0..60_000_u64).step_by(STEP_MILLIS as usize) {
         let (newest, oldest) = millis.checked_sub(30_000).map_or((0, 5_000), &ages);
-        let ends =
-            Ends { newest_millis: 5_000_000 + millis - newest, width_millis: oldest - newest };
+        let ends = Ends {
+            newest_millis: 5_000_000 + millis - newest,
+            width_millis: oldest - newest,
+            is_sparse: is_sparse && millis >= 30_000,
+        };
         let now = Instant::now();
         queues.on_request(&pace, now, &[ResourceId(1)], ends);
         tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
@@ -176,14 +179,14 @@ async fn held_back_for_batches(ages: impl Fn(u64) -> (u64, u64)) -> Vec<u128> {
 async fn traffic_that_thins_out_is_no_queue_even_if_one_host_has_a_slow_clock() {
     let slow_clock = |millis: u64| if millis.is_multiple_of(5_000) { 2_000 } else { 0 };
     let ages = |millis: u64| ((millis / 2).min(4_000), 5_000 + slow_clock(millis));
-    assert_eq!(held_back_for_batches(ages).await, [0; 60]);
+    assert_eq!(held_back_for_batches(true, ages).await, [0; 60]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_queue_of_wide_batches_is_awaited_before_any_span_is_much_older_than_usual() {
-    let held = held_back_for_batches(|millis| (millis / 2, 5_000 + millis / 2)).await;
-    assert!(held[36] >= 3_000 && held[59] >= 14_500, "{held:?}");
-    // At a peak, SDKs fill their batches within a second. Their spans have then been waiting for as long as usual once the queue is 4 s long.
-    let held = held_back_for_batches(|millis| (millis / 2, 1_000 + millis / 2)).await;
-    assert!(held[42] >= 6_000 && held[59] >= 14_500, "{held:?}");
+async fn a_queue_is_awaited_in_thin_traffic_and_when_a_surge_makes_batches_narrow() {
+    for (is_sparse, width) in [(true, 5_000), (false, 5_000), (false, 100)] {
+        let held =
+            held_back_for_batches(is_sparse, |millis| (millis / 2, width + millis / 2)).await;
+        assert!(held[36] >= 3_000 && held[59] >= 14_500, "{is_sparse} {width}: {held:?}");
+    }
 }

@@ -208,7 +208,7 @@ impl Track {
         let is_busy = was_behind || now - self.busy_since >= RUN_MIN || self.is_throttled();
         let grown = self.lag.queued_for(self.lag.usual_millis(), was_behind).filter(|_| is_busy);
         let grown = grown.filter(|&it| was_behind || it >= self.margin);
-        let grown = grown.filter(|_| self.lag.has_overdue_spans());
+        let grown = grown.filter(|_| !self.lag.is_thin());
         let is_replay =
             self.doubt.is_replay(&self.lag, surroundings.prompt_millis, self.in_flight_max);
         self.is_owed = by_fault.is_some()
