@@ -220,7 +220,7 @@ impl Cause {
             Self::Stranded { since, how, .. } => (5, since.0, *how as u8),
             Self::WriteOff(_) => (6, 0, 0),
             Self::StreamsAway(it) => (7, it.millis, it.has_failed.into()),
-            Self::Silence(_) => (8, 0, 0),
+            Self::Silence(it) => (8, 0, it.is_overdue.into()),
         }
     }
 
@@ -406,13 +406,22 @@ impl Faults {
 impl Faults {
     /// Records that a steady `sender` is silent. If there is no room to list it, this returns the start of the silence that counts it.
     pub fn record_silence(&mut self, sender: SilentSender) -> Option<LogicalTime> {
+        self.add_silent_sender(sender, false)
+    }
+
+    /// Overdue senders have silences of their own, so that a failure still explains the others.
+    fn add_silent_sender(&mut self, sender: SilentSender, is_overdue: bool) -> Option<LogicalTime> {
         let since = sender.since;
         let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
-        if self.silence_near(since).is_none() {
-            self.record(since..since, Cause::Silence(Silence::default()));
+        if self.silence_near(since, is_overdue).is_none() {
+            let millis = if is_overdue { LOSS_MILLIS_MIN } else { 0 };
+            self.record(
+                since..since,
+                Cause::Silence(Silence { millis, is_overdue, ..Silence::default() }),
+            );
             self.explain_silences();
         }
-        let (during, silence) = self.silence_near(since).expect("it was recorded");
+        let (during, silence) = self.silence_near(since, is_overdue).expect("it was recorded");
         if listed < SILENT_SENDERS_MAX {
             silence.senders.push(sender);
             return None;
@@ -443,10 +452,7 @@ impl Faults {
     pub fn record_overdue(&mut self, sender: SilentSender) {
         let is_same = |it: &SilentSender| it.connection == sender.connection;
         if !self.silences().any(|(_, it)| it.senders.iter().any(is_same)) {
-            self.record_silence(sender);
-            let (_, silence) = self.silence_near(sender.since).expect("it was recorded");
-            (silence.is_explained, silence.is_overdue) = (false, true);
-            silence.millis = silence.millis.max(LOSS_MILLIS_MIN);
+            self.add_silent_sender(sender, true);
         }
     }
 
@@ -543,9 +549,12 @@ impl Faults {
     fn silence_near(
         &mut self,
         since: LogicalTime,
+        is_overdue: bool,
     ) -> Option<(&mut Range<LogicalTime>, &mut Silence)> {
-        self.silences()
-            .find(|(it, _)| (it.start..it.start.plus(SILENCE_STEP_MILLIS)).contains(&since))
+        self.silences().find(|(during, it)| {
+            it.is_overdue == is_overdue
+                && (during.start..during.start.plus(SILENCE_STEP_MILLIS)).contains(&since)
+        })
     }
 
     /// While only a receiver's replies are lost, each retransmission ends a silence and a new one begins. So a failure explains the

@@ -181,3 +181,16 @@ fn a_break_and_the_refusals_in_it_do_not_add_up() {
     assert_eq!([None, Some(999_800)].map(rest_seconds), [91, 92]);
     assert_eq!(rest_seconds(Some(940_000)), 134, "the refusals came in the minute before");
 }
+
+/// One Collector has died with the receiver's machine. Another comes from a new address once that is back.
+#[test]
+fn an_overdue_collector_that_has_moved_makes_no_trace_wait_for_one_that_has_died() {
+    let (mut faults, since) = (failures(1, 0, Some(START + 10_000)), LogicalTime(START));
+    let deadline = |it: &Faults| {
+        SenderModel::default().outages(it, REACH_MILLIS).deadline(since, REACH_MILLIS)
+    };
+    let before = deadline(&faults);
+    faults.record_silence(SilentSender { connection: 1, resource: 1, since, has_moved: false });
+    faults.record_overdue(SilentSender { connection: 2, resource: 2, since, has_moved: true });
+    assert_eq!(deadline(&faults), before);
+}

@@ -80,8 +80,8 @@ pub struct Ends {
     pub is_sparse: bool,
 }
 
-/// Of so many spans that have ended within an SDK's 5 s, the newest is rarely over half a second old.
-pub const SPARSE_SPANS_MAX: usize = 32;
+/// Of more spans that have ended within an SDK's 5 s, the newest is rarely over a second old.
+pub const SPARSE_SPANS_MAX: usize = 16;
 
 /// That of spans which have all ended in this millisecond.
 impl From<u64> for Ends {

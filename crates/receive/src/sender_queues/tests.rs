@@ -189,4 +189,7 @@ async fn a_queue_is_awaited_in_thin_traffic_and_when_a_surge_makes_batches_narro
             held_back_for_batches(is_sparse, |millis| (millis / 2, width + millis / 2)).await;
         assert!(held[36] >= 3_000 && held[59] >= 14_500, "{is_sparse} {width}: {held:?}");
     }
+    // If sparse batches get narrow, their spans have been waiting for as long as usual once the queue is 4 s long.
+    let held = held_back_for_batches(true, |millis| (millis / 2, 1_000 + millis / 2)).await;
+    assert!(held[42] >= 6_000 && held[59] >= 14_500, "{held:?}");
 }
