@@ -88,3 +88,41 @@ The price is that of 436a3c48: if an SDK with a twin moves and is then cut off, 
 The patch has one more condition. The way to the log can be mended before that to the senders, and the kernel gives a silent connection up after two minutes. That would have looked like a heal. So the log proves nothing once a silent client has been given up.
 With a sender that stays cut off for 130 s more, 151 of 256 traces were partial and marked without that condition, and 137 with it, as on 436a3c48.
 A cut of over two minutes, or one in which a sender vanishes, therefore still lasts until a sender comes.
+
+## The gate once more
+
+Each column is one run of the week, on a machine with a load of 50 to 200. No trace was partial, doubled or unreleased. The last is an optimized debug build with the first fixes of FE3 to FE5.
+
+| Longest wait, and traces marked | 436a3c48 | 1c7037c8 | With those fixes |
+|---|---|---|---|
+| A receiver pauses for 20 s | 80 s, 1,012 | 66 s, 945 | 38 s, 455 |
+| A receiver is cut off for 30 s | 28 s, 727 | 90 s, 1,528 | 108 s, 1,797 |
+| The bucket takes 1 s | 146 s, 2,421 | 72 s, 0 | 63 s, 0 |
+| The bucket answers 503 | 211 s, 1,843 | 210 s, 1,889 | 168 s, 1,846 |
+| A machine is lost | 97 s, 895, and 2,854 never output | 28 s, 3,520 | 100 s, 3,668 |
+| Marked in all | 8.2%, or 11.2% with those | 9.1% | 8.9% |
+
+**The gate is still missed.** Only the 42 s of the fourth row are a gain of the code. The other differences are mostly chance: whether a Collector with gRPC's defaults was connected to the receiver that failed.
+
+- **The 503s were counted twice.** The break and the refusals in it each passed on the 58 s in which the logical clock had stood still, so gRPC channels were assumed to have backed off for 118 s. A break that ends together with refusals, by both clocks, now passes that time on alone.
+- **The cut and the lost machine.** In the runs of 90 s and more, a Collector stayed at the failed receiver for 31 or 45 s, and its traces then waited for one backoff. The plans had no overdue Collector.
+- **Nearly half of the marks follow the lost machine**, which is replaced at a new address with no `--failover`. A quiet sender's connection to the old address would hang, so all traces are marked for ten minutes ([71](bugs/71-receiver-not-replaced.md)).
+- **Pods that exited just before a fault** count as stuck, and prolong its marks: from about 30 s to 76 s in the pause at 1c7037c8. Ending that needs a note of which Collector has forwarded each resource.
+- **The slow bucket's aim of 25 s needs quicker acknowledgements.** With answers after 2 to 5 s, a Collector with ten requests in flight really fell 35 s behind. One refusal at the start added 20 s, as the queue must pass the end of that wait too.
+- **The 35 s of a lost machine were not worked on.** With `--failover 10s`, a request can fail for the third time at 10 s and then rest for 16.9 s. With the reach that is 32.9 s, which leaves 2.1 s for what takes 1.7 to 2.6 s without a fault.
+
+A late sender now counts from its first late request, if that follows a pause and it has just been steady. Before, one whose requests were 5 s apart let traces through for 15 s more.
+An independent reading found that the first form was late at every invocation of a suspended Collector.
+
+### No detector was deleted
+
+Each was switched off in one build, and its cases were run once on the real program. The two that broke held with the detector on.
+
+| Without | Held | Broke |
+|---|---|---|
+| The whole wait for senders' queues | IN2, NG8, IN3 with a restart | IN3 with an outage: 207 of 815 traces partial, 190 of them unmarked |
+| The verdict on the receiver's link (`uplink`) | NQ3, two cases of NQ1 | NQ1 at 6 Mbit/s: 3 of 603 partial and unmarked |
+| The fastest clock | NS12, NG9 | |
+| The rhythm of a sender's requests | NI5 | |
+
+The last two are about 200 lines, and stay for now. Each has a unit test that the progress of senders cannot pass, by reading: it sees no queue under 5.5 s, and takes one of constant length for usual after a minute.

@@ -71,9 +71,9 @@ The generator's exports at 2M spans/s were batched as the lab does, and replayed
 | A queue needs two recent requests whose oldest spans are 1.5 s older than usual | 5 | 18 | 6.7 |
 | **Both** | 0 | 0 | 0 |
 
-The second rule hides a real queue only while no span enters over 6.5 s after its end, which an SDK with its default timer could always do unnoticed. So the usual width of a request counts for 5 s at most, and is a median. Otherwise one phone's old span would hide a queue.
+The second rule hides a real queue only while hardly any span enters over 6.5 s after its end, which an SDK with its default timer could always do unnoticed. So the usual width of a request counts for 5 s at most, and is a median. Otherwise one phone's old span would hide a queue.
 
-- **The second rule first applied to all requests.** An independent reading showed that it then hid a queue of up to 5.5 s at a surge, when busy SDKs fill their batches at once, and a few quiet ones still hold their spans for 5 s. It now applies only to exports of few spans, which a surge does not make.
+- **The second rule first applied to all requests.** An independent reading showed that it then hid a queue of up to 5.5 s at a surge, when busy SDKs fill their batches at once, and a few quiet ones still hold their spans for 5 s. It now applies only to exports of few spans, which a surge does not make. The replay holds nothing back with any limit from 16 to 128 spans, and 16 was chosen.
 - The quartile alone makes thin traffic worse, as the few exports of a batch are then all old.
 - At first the wait was cut to the excess of the single oldest span. One slow clock then still held one of 144 Collectors back by 3.5 s.
 - To demand that a sender has all its requests in flight was rejected on paper. The largest Collector is near that all day, and behind a balancer no receiver can see it.

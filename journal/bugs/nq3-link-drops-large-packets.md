@@ -31,3 +31,6 @@ A wrong MTU that hits just one address looks the same at either end of the way, 
 **Tests.** `cargo test -p etg-receive uplink`, `cargo test -p etg-receive tcp::`, and the cases NQ3 and NQ4. Both are expected failures: since the fix of NG2, 15 of 702 traces of NQ3 lose spans again. Not even the wait of 75 s begins there. `receive/src/body.rs` counts only a body's later frames, so a request of one frame has no bytes, and its address never becomes a known witness. A build with logging confirmed that. Left to try: give `Meter::add` the whole size.
 
 **Later.** The meter now counts a gRPC body's first frame, and a steady sender whose gap stands is silent, so all traces wait and the log is kept: see [Following the senders' progress](../senders-progress.md). The case NQ3 passes.
+
+All traces now also wait for a steady Collector that is unheard for 12 s while its receiver reports lost replies (`planner/src/overdue.rs`). NQ4 then had no partial trace in 16 runs, against one of ten runs at 1c7037c8.
+That is too few to call it fixed, and other senders are not covered.
