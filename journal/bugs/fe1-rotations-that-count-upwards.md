@@ -1,6 +1,6 @@
 # FE1. With a reach in lines, rotated files whose numbers count upwards are skipped
 
-**Status:** open
+**Status:** fixed
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8. The release 436a3c48 follows no rotation.
 
@@ -18,4 +18,14 @@ After the first two, the status said that every error trace is output. With a re
 **Cause.** `Rank` in `source/src/files/naming.rs` takes a higher number for an older file, and compares dated names as text. `follow_in_lines` appends only the files that rank above the open one, and forgets the others unless they match.
 A skipped file can rank above a later open one, and is then appended in the wrong place. The files' times of birth would tell the order.
 
-**Test.** `lab/checks/scripts/run ETG FE1`
+**Fix.** Three things, in `source/src/files/generations.rs` and `follow_in_lines`.
+
+- A rotated file that is older than the open one goes into the map as soon as it is seen. So a file that is unknown at a rotation has turned up since the last look.
+- Such a file comes later if its times lie between those of the open file and the live one, and such files are read in the order of their births.
+- Otherwise, as for a file that was uncompressed by hand, names decide. Other files show in which direction the numbers count, and the numbers in a date are compared as numbers.
+
+**Rejected.** Going by times alone: `zcat` and `cp` give an old file new ones. Going by the direction alone: it is unknown at the first rotation, and dates may begin with the day.
+
+**What remains.** An old file that is put back without its times passes for a later one, if that happens between two rotations of which no collector sees either.
+
+**Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.

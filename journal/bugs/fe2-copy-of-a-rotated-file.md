@@ -1,6 +1,6 @@
 # FE2. With a reach in time, the copy of a rotated file is read again
 
-**Status:** open
+**Status:** fixed
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8. It takes no fault.
 
@@ -9,4 +9,6 @@ Each of 50 error traces got its span again in a late record, the counts doubled,
 
 **Cause.** `follow_in_time` in `source/src/files/revising.rs` compares a new file only with the open ones. The renamed file was closed when its successor got a line, so its copy is a newcomer.
 
-**Test.** `lab/checks/scripts/run ETG FE2`
+**Fix.** A new file with a rotated name is compared with the closed ones too, [by its first span](../files-that-rotate.md#three-regressions).
+
+**Tests.** `lab/checks/scripts/run ETG FE2`, and `an_old_file_that_is_uncompressed_…` in `program`.

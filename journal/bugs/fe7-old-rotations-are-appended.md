@@ -1,6 +1,6 @@
 # FE7. With a reach in lines, a file under an unusual name brings old files back
 
-**Status:** open
+**Status:** fixed
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8.
 
@@ -14,4 +14,6 @@
 **Cause**, by reading. In `follow_in_lines`, such a name has no rank, and every unknown rotation of the stream ranks above none. With a reach in lines, older rotations and the copies of closed files are never recorded, so they are unknown.
 The losses fit a generation that is first seen after its successor, which is then skipped as in [FE1](fe1-rotations-that-count-upwards.md).
 
-**Test.** `lab/checks/scripts/run ETG FE7`
+**Fix.** That of FE1 records the older files. Besides, `NAME.tmp` counts as a generation if its times fit, and a rotated file that only repeats a generation without a rotated name is its copy.
+
+**Tests.** `lab/checks/scripts/run ETG FE7`, and the last two in `source/tests/rotated_files.rs`.

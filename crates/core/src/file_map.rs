@@ -34,6 +34,10 @@ pub struct FileMap {
     pub streams: Vec<FileChain>,
     /// The files that are in some extent, or are still in the folder and must not be read again.
     pub files: BTreeMap<FileId, KnownFile>,
+    /// With a reach in time: files that were read, and are neither in the folder nor in any extent now, oldest first. One that is
+    /// uncompressed or restored is known by this, and is not read again.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departed: Vec<KnownFile>,
     /// How many IDs were given to files.
     pub file_count: u64,
     /// With a reach in lines: further files that have the names of streams, and were empty beside a running cluster.
@@ -79,6 +83,10 @@ pub struct KnownFile {
     pub inode: Option<Inode>,
     /// Its first bytes, and some later ones. They tell a copy of it, and that it was truncated.
     pub samples: Vec<Sample>,
+    /// With a reach in time: the last bytes of its first line or record that has a span. Files may begin alike, but spans have IDs.
+    /// So a file with these bytes is this one, or a piece of it, even if it is too short for the samples.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_span: Option<Sample>,
     /// What becomes of its bytes.
     pub usage: Usage,
 }
@@ -112,7 +120,7 @@ pub enum Usage {
     ReadUntil(u64),
     /// It has repeated the first so many bytes of another file, and is not read unless it grows.
     CopyOf(u64),
-    /// It is never read, as it was rotated before the store was made.
+    /// It is never read, as it was rotated before the store was made, or is an old file that has come back.
     Ignored,
 }
 
@@ -198,7 +206,8 @@ impl FileMap {
                 .all(|&it| it <= i64::MAX as u64 - Self::STRIDE)
                 && it.file.map_or(it.end.is_some(), |id| self.files.contains_key(&id))
         };
-        let mut samples = self.files.values().flat_map(|it| &it.samples);
+        let files = self.files.values().chain(&self.departed);
+        let mut samples = files.flat_map(|it| it.samples.iter().chain(&it.first_span));
         samples.all(|it| it.bytes.end.checked_sub(it.bytes.start) <= Some(Sample::BYTES_MAX))
             && self.streams.iter().all(|FileChain { extents, .. }| {
                 extents.iter().all(is_sound)

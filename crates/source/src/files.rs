@@ -6,11 +6,13 @@
 
 mod content;
 mod copies;
+mod generations;
 mod inventory;
 mod listing;
 mod locating;
 mod naming;
 mod reader;
+mod returning;
 mod revising;
 mod tracking;
 mod view;

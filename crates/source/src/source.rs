@@ -291,10 +291,12 @@ pub enum Change {
     #[error("{0} of this store is missing")]
     MissingFile(String),
     /// With a reach in lines, this file has grown although its successor has a line.
-    #[error("has a rotated file {0} that has grown after the next one had a line")]
+    #[error("has a rotated file {0} beside it that has grown after the next one had a line")]
     GrownAfterRotation(String),
     /// With a reach in lines, a file was truncated, and this is its copy.
-    #[error("has a file that was truncated after it was copied to {0}, which may have lost lines")]
+    #[error(
+        "has a file beside it that was truncated after it was copied to {0}, which may have lost lines"
+    )]
     CopiedAndTruncated(String),
     /// The files have rotated, and this folder is not the one whose rotations are followed.
     #[error(
@@ -305,7 +307,7 @@ pub enum Change {
     #[error("{0} is a new file, which is taken in only with --follow")]
     Unfollowed(String),
     /// With a reach in lines, this rotated file was compressed before it was read.
-    #[error("has a rotated file {0} that was compressed before it was read")]
+    #[error("has a rotated file {0} beside it that was compressed before it was read")]
     CompressedUnread(String),
 }
 

@@ -1,11 +1,13 @@
-//! Rotations while no cluster runs, which the simulation's writers do not make.
+//! Rotations and other changes of the folder that the simulation's writers do not make.
 
 use std::fs;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{FileMap, RestartPoint, StreamPlan};
-use etg_source::{Catalog, Change, FileSet, Files, SourceError};
+use etg_source::{Catalog, Change, Ending, FileSet, Files, Source, SourceError};
+use etg_stream::StreamId;
 use tempfile::TempDir;
 
 const LINE: &str = "a|1|1|0|9|svc|op|h|error=1\n";
@@ -154,4 +156,140 @@ async fn a_renamed_file_stays_open_while_its_last_line_is_unfinished() {
     site.write("a.log.1", &format!("{LINE}b|1|"));
     site.write("a.log", &LINE.replace('a', "c"));
     assert_eq!(site.start().await.unwrap(), [["a.log.1"], ["a.log"]]);
+}
+
+#[tokio::test]
+async fn a_closed_file_that_is_cut_short_is_read_on_from_the_cut() {
+    let (site, others) = (Site::new(&["a.log"], true).await, LINE.replace('a', "b").repeat(200));
+    site.write("a.log", &format!("{LINE}{others}"));
+    site.rename("a.log", "a.log.1");
+    site.write("a.log", &LINE.replace('a', "c"));
+    for text in [&format!("{LINE}{others}"), LINE, &format!("{LINE}{}", LINE.replace('a', "d"))] {
+        site.write("a.log.1", text);
+        site.start().await.unwrap();
+    }
+    let files = Files::of(site.folder.path(), site.set.clone(), true);
+    let inventory = files.stored_inventory().await.unwrap();
+    let holdings = inventory.holdings().filter(|it| it.name() == "a.log.1");
+    let (line, others) = (LINE.len() as u64, others.len() as u64);
+    assert_eq!(Vec::from_iter(holdings.map(|it| it.bytes())), [0..line + others, line..2 * line]);
+}
+
+/// For how long a collector reports no end, while `a.log` gains a line every 100 ms and `copy` has the lines that `copied` says.
+async fn time_without_ends(copy: &str, copied: impl Fn(usize) -> usize) -> Duration {
+    let site = Site::new(&["a.log"], true).await;
+    let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
+    let started = tokio::time::Instant::now();
+    for lines in 100.. {
+        site.write("a.log", &LINE.repeat(lines));
+        site.write(copy, &LINE.repeat(copied(lines)));
+        let ends = tokio::time::timeout(Duration::from_millis(100), files.ends(&[StreamId(0)]));
+        if ends.await.is_ok_and(|it| it.is_ok()) {
+            break;
+        }
+    }
+    started.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mirror_holds_the_ends_up_only_until_it_shows_that_it_is_no_copy() {
+    for lag in [0, 3] {
+        let waited = time_without_ends("mirror.txt", |lines| lines - lag).await;
+        assert!(waited < Duration::from_millis(1_500), "{waited:?}");
+    }
+    let waited = time_without_ends("a.log.1", |lines| lines).await;
+    assert!(waited < Duration::from_secs(6), "{waited:?}");
+}
+
+/// It takes 5 s to reach the length that its original had, and 5 s more to catch up with what that has gained meanwhile.
+#[tokio::test(start_paused = true)]
+async fn a_slow_copy_is_no_mirror() {
+    let waited = time_without_ends("backup", |lines| (2 * lines - 199).min(200)).await;
+    assert!(waited >= Duration::from_secs(15), "{waited:?}");
+}
+
+/// Gives `a.log` each of these `names` in turn, and a successor with another line. Each file has times of its own.
+fn rotate(site: &Site, names: &[&str]) {
+    for name in names {
+        std::thread::sleep(Duration::from_millis(20));
+        site.rename("a.log", name);
+        site.write("a.log", &LINE.replace("op", name));
+    }
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_generations_are_read_in_the_order_in_which_they_were_written() {
+    for names in [
+        ["a.log.1", "a.log.2", "a.log.3", "a.log.4"],
+        ["a.log.8", "a.log.9", "a.log.0", "a.log.1"],
+        ["a.log.2025-01-31.8", "a.log.2025-01-31.9", "a.log.2025-01-31.10", "a.log.2025-01-31.11"],
+        ["a-30-01-2025.log", "a-31-01-2025.log", "a-01-02-2025.log", "a-02-02-2025.log"],
+    ] {
+        for seen in 0..3 {
+            let site = Site::new(&["a.log"], false).await;
+            rotate(&site, &names[..seen]);
+            site.start().await.unwrap();
+            rotate(&site, &names[seen..]);
+            assert_eq!(site.start().await.unwrap(), [[&names[..], &["a.log"]].concat()]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_an_old_file_is_not_read_whatever_its_number_and_its_times() {
+    for (old, names) in [("a.log.1", ["a.log.2", "a.log.3"]), ("a.log.3", ["a.log.2", "a.log.1"])] {
+        let site = Site::new(&["a.log"], false).await;
+        site.write(old, &LINE.replace('a', "b"));
+        site.start().await.unwrap();
+        rotate(&site, &names);
+        assert_eq!(site.start().await.unwrap(), [[names[0], names[1], "a.log"]]);
+    }
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_a_compressed_file_with_a_higher_number_is_not_skipped() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.1", "a.log.2.gz"]);
+    let outcome = site.start().await;
+    assert!(matches!(&outcome, Err(SourceError::Changed(Change::CompressedUnread(_)))));
+    site.rename("a.log.2.gz", "a.log.2");
+    assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log.2", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_a_file_is_read_that_was_seen_before_the_link_was_turned_to_it() {
+    let site = Site::new(&["a.log"], false).await;
+    site.write("a.log.20250102", &LINE.replace('a', "b"));
+    site.start().await.unwrap();
+    site.rename("a.log", "a.log.20250101");
+    std::os::unix::fs::symlink("a.log.20250102", site.folder.path().join("a.log")).unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log.20250101", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_no_old_file_follows_one_that_gets_any_other_name() {
+    let site = Site::new(&["a.log"], false).await;
+    site.write("a.log.1", &LINE.replace('a', "b"));
+    site.start().await.unwrap();
+    rotate(&site, &["a.log.old1"]);
+    let collector = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
+    collector.ends(&[StreamId(0)]).await.unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log.old1", "a.log"]]);
+}
+
+/// As logrotate's `renamecopy` does it. The cluster starts after one of its steps, and may have missed the rotation before.
+#[tokio::test]
+async fn with_a_reach_in_lines_a_file_that_is_set_aside_and_copied_is_read_once() {
+    for (missed, copied_bytes) in [(0, 0), (0, 9), (0, 99), (1, 0), (1, 9), (1, 99)] {
+        let site = Site::new(&["a.log"], false).await;
+        let older = &["a.log.2"][..missed];
+        rotate(&site, &[older, &["a.log.tmp"]].concat());
+        let text = fs::read_to_string(site.folder.path().join("a.log.tmp")).unwrap();
+        site.write("a.log.1", &text[..copied_bytes.min(text.len())]);
+        assert_eq!(site.start().await.unwrap(), [[older, &["a.log.tmp", "a.log"]].concat()]);
+        site.write("a.log.1", &text);
+        site.start().await.unwrap();
+        fs::remove_file(site.folder.path().join("a.log.tmp")).unwrap();
+        assert_eq!(site.start().await.unwrap(), [[older, &["a.log.1", "a.log"]].concat()]);
+    }
 }

@@ -276,6 +276,56 @@ fn a_file_that_is_put_back_is_read_on() {
     assert_has_once(&world, 1..=2);
 }
 
+/// The file keeps its first two lines, of a few hundred or of a few thousand bytes. It is cut in place, or replaced as `sed -i` does it.
+#[test]
+fn a_file_that_loses_only_its_end_halts_the_work_however_little_is_left() {
+    for (padded_lines, is_replaced) in [(3, false), (5_000, false), (3, true), (5_000, true)] {
+        let world = World::new(1);
+        let mut up = world.up_live(IN_TIME);
+        let kept = failing(1) + &failing(2);
+        world.append(0, kept.clone() + &padding(padded_lines) + &failing(3));
+        world.await_traces(&mut up, 3);
+        if is_replaced {
+            fs::write(world.path("shorter"), kept).unwrap();
+            fs::rename(world.path("shorter"), world.stream(0)).unwrap();
+        } else {
+            let file = File::options().write(true).open(world.stream(0)).unwrap();
+            file.set_len(kept.len() as u64).unwrap();
+        }
+        world.end_streams();
+        let halt = up.fails();
+        assert!(halt.contains("s00.log has shrunk"), "{halt}");
+        assert_has_once(&world, 1..=3);
+    }
+}
+
+/// The first file comes back in two steps, long after the map has dropped its extent. It has one line that was never read.
+#[test]
+fn an_old_file_that_is_uncompressed_in_the_folder_is_not_read_again() {
+    let world = World::new(1);
+    let mut up = world.up_live(IN_TIME);
+    let old = failing(1) + &padding(8_000);
+    world.append(0, &old);
+    for trace in 2..=7 {
+        world.await_traces(&mut up, trace - 1);
+        shift(&world, "s00.log");
+        append(&world, "s00.log", failing(trace));
+        if trace == 5 {
+            up.runs_until("the file to be given up", || !needed(&world).contains("s00.log.4"));
+            fs::remove_file(file(&world, "s00.log.4")).unwrap();
+        }
+    }
+    for (trace, piece) in [(8, &old[..5_000]), (9, &(old[5_000..].to_owned() + &failing(10)))] {
+        append(&world, "s00.log.6", piece);
+        append(&world, "s00.log", failing(trace));
+        up.runs_until("the new trace", || count_traces(&world.cat()) >= trace);
+    }
+    fs::copy(file(&world, "s00.log.1"), file(&world, "s00.log.7")).unwrap();
+    world.end_streams();
+    up.succeeds();
+    assert_has_once(&world, 1..=10);
+}
+
 #[test]
 fn a_followed_pattern_takes_in_new_files_in_few_streams_and_ends_only_by_its_stop_file() {
     let world = World::new(0);

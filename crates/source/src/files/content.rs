@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 
 use etg_core::Sample;
 use etg_span::Format;
+use etg_span::line::Span;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::filled_tears::RESOURCE_SPANS_TAG;
@@ -17,6 +18,11 @@ use crate::tears::RecordFile;
 const ZEROS_MIN: u64 = 8;
 /// So many bytes of the length before a protobuf record can be zeros.
 pub const LENGTH_ZEROS_MAX: u64 = 3;
+/// A file's first span is looked for only in the lines or records that begin within so many bytes.
+const PREAMBLE_BYTES_MAX: u64 = 64 << 10;
+/// No more than this is parsed of a line, to tell a span from a header, and no more than this is read beyond that.
+const PARSED_BYTES_MAX: u64 = 1 << 20;
+const SKIPPED_BYTES_MAX: u64 = 64 << 20;
 
 /// An empty line or record.
 pub fn padding(format: Format) -> &'static [u8] {
@@ -114,6 +120,46 @@ pub fn has_line(file: &File, length: u64, format: Format) -> io::Result<bool> {
             Ok(bytes > 0 && ends_whole(file, 0..bytes, format)?)
         }
     }
+}
+
+/// The [`first_span`](etg_core::KnownFile::first_span) in these `bytes` of `file`, which begin with a line or record.
+pub fn first_span(file: &File, bytes: Range<u64>, format: Format) -> io::Result<Option<Sample>> {
+    let (mut reader, mut start) = (reader_at(file, bytes.start)?, bytes.start);
+    while start < bytes.end.min(bytes.start + PREAMBLE_BYTES_MAX) {
+        let (length, has_span) = match format {
+            Format::OtlpProto if start + 4 > bytes.end => break,
+            Format::OtlpProto => match read_length(&mut reader) {
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => break,
+                length => length.map(|it| (4 + u64::from(it), it > 0))?,
+            },
+            _ => {
+                let mut line = Vec::new();
+                let mut length =
+                    (&mut reader).take(PARSED_BYTES_MAX).read_until(b'\n', &mut line)?;
+                if !line.ends_with(b"\n") {
+                    length += (&mut reader).take(SKIPPED_BYTES_MAX).skip_until(b'\n')?;
+                    if length == 0 || !ends_whole(file, start..start + length as u64, format)? {
+                        break;
+                    }
+                }
+                let has_span = match format {
+                    Format::Lines => Span::parse(line.trim_ascii()).is_ok(),
+                    // The first lines of indented JSON are the same in every file.
+                    _ => memchr::memmem::find_iter(&line, b"\"trace").any(|at| {
+                        [&b"Id\""[..], b"_id\""].iter().any(|it| line[at + 6..].starts_with(it))
+                    }),
+                };
+                (length as u64, has_span)
+            }
+        };
+        let end = start + length;
+        if has_span {
+            let last = start.max(end.saturating_sub(Sample::BYTES_MAX))..end;
+            return if end <= bytes.end { sample(file, last) } else { Ok(None) };
+        }
+        start = end;
+    }
+    Ok(None)
 }
 
 fn reader_at(mut file: &File, byte: u64) -> io::Result<BufReader<&File>> {

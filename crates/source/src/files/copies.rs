@@ -2,6 +2,9 @@
 //!
 //! Such a copy is not read as a new file. It takes the place of its original once that is truncated. What the original gains between the
 //! end of the copying and the truncation is lost, so it must never be indexed. No end is therefore reported while a copy is fresh.
+//!
+//! Copying ends at the end of the original. So a file that has caught up with its original and still goes on growing is a *mirror*, as
+//! `tee` makes it, and no truncation is awaited.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -16,10 +19,14 @@ use super::naming::is_compressed;
 
 /// The truncation is awaited until the copy has not grown for this long. logrotate syncs the copy first.
 const UNCHANGED_MAX: Duration = Duration::from_secs(5);
-/// A copy that keeps growing is a mirror, and is awaited for only this long.
+/// A copy that never catches up with its original is awaited for only this long.
 const COPYING_MAX: Duration = Duration::from_secs(60);
 /// A file with the name of a stream may only begin like another. It is read as a new one if no truncation has followed within this time.
 const ALIKE_MAX: Duration = Duration::from_secs(2);
+
+/// Once a copy has caught up, it may grow for as long again as that took, and for this long besides. With a rotated name, which
+/// a mirror seldom has, it gets [`UNCHANGED_MAX`].
+const FINISHING_MAX: Duration = Duration::from_millis(500);
 
 /// What a new file is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,13 +35,40 @@ pub enum Likeness {
     FreshCopy,
     /// A copy with a rotated name, whose original was not truncated.
     OldCopy,
+    /// A file that gets the same lines as its original, under a rotated name or one that is not read.
+    Mirror,
     /// A file of its own.
     None,
 }
 
-/// When each unknown file was first seen, and since when it has had its length.
+/// How each unknown file has grown.
 #[derive(Debug, Default)]
-pub struct CopyWatch(BTreeMap<Inode, (Instant, u64, Instant)>);
+pub struct CopyWatch(BTreeMap<Inode, Growth>);
+
+#[derive(Debug)]
+struct Growth {
+    first_seen: Instant,
+    length: u64,
+    grown_at: Instant,
+    /// The length of its original when it was first found to be a copy, and when it had reached that.
+    goal: Option<u64>,
+    caught_up_at: Option<Instant>,
+}
+
+impl Growth {
+    fn new(length: u64, now: Instant) -> Self {
+        Self { first_seen: now, length, grown_at: now, goal: None, caught_up_at: None }
+    }
+
+    /// Whether it has grown for longer than a copy would, which may take `finishing_max` for its last bytes.
+    fn is_mirror(&mut self, original: &Entry, finishing_max: Duration) -> bool {
+        if self.length >= *self.goal.get_or_insert(original.length) {
+            self.caught_up_at.get_or_insert(self.grown_at);
+        }
+        self.caught_up_at
+            .is_some_and(|it| self.grown_at - it > it - self.first_seen + finishing_max)
+    }
+}
 
 impl CopyWatch {
     pub fn forget_all_but(&mut self, entries: &[&Entry]) {
@@ -51,14 +85,17 @@ impl CopyWatch {
         originals: &[&Entry],
     ) -> io::Result<Likeness> {
         let (now, length) = (Instant::now(), entry.later_length);
-        let (first_seen, last_length, since) =
-            self.0.entry(entry.inode).or_insert((now, length, now));
-        if std::mem::replace(last_length, length) != length {
-            *since = now;
+        let growth = self.0.entry(entry.inode).or_insert_with(|| Growth::new(length, now));
+        if std::mem::replace(&mut growth.length, length) != length {
+            growth.grown_at = now;
         }
-        let fresh_max = if is_read && rotation_of.is_none() { ALIKE_MAX } else { COPYING_MAX };
-        let is_fresh =
-            (now - *since).max(entry.idle_time()) < UNCHANGED_MAX && now - *first_seen < fresh_max;
+        let (fresh_max, finishing_max) = match (rotation_of, is_read) {
+            (Some(_), _) => (COPYING_MAX, UNCHANGED_MAX),
+            (None, true) => (ALIKE_MAX, ALIKE_MAX),
+            (None, false) => (COPYING_MAX, FINISHING_MAX),
+        };
+        let is_fresh = (now - growth.grown_at).max(entry.idle_time()) < UNCHANGED_MAX
+            && now - growth.first_seen < fresh_max;
         let is_related = |original: &Entry| rotation_of == Some(&original.name);
         let may_be_original = |original: &&&Entry| {
             let births = entry.inode.born_nanos.zip(original.inode.born_nanos);
@@ -78,7 +115,9 @@ impl CopyWatch {
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => false,
                 opened => repeats(&original.open()?.0, &opened?.0, length)?,
             };
-            if is_copy {
+            if is_copy && growth.is_mirror(original, finishing_max) {
+                return Ok(Likeness::Mirror);
+            } else if is_copy {
                 return Ok(if is_fresh { Likeness::FreshCopy } else { Likeness::OldCopy });
             }
         }

@@ -5,13 +5,14 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io;
 
 use etg_core::{FileId, FileMap, KnownFile, Sample, Usage};
 
 use super::content::{has_all, hole_bytes};
 use super::listing::{Entry, Listing};
-use super::naming::{is_stream, rank_in, rotated_from};
+use super::naming::{Rank, is_stream, rank_in, rotated_from};
 
 /// Where the known files are.
 #[derive(Clone, Debug, Default)]
@@ -36,7 +37,7 @@ pub type Sightings = BTreeMap<FileId, Vec<Sample>>;
 enum Damage {
     /// The samples that it lacks lay in a hole at its start.
     Hole,
-    /// It begins as it did.
+    /// It begins as it did, or still has its first span.
     LostEnd,
     OtherBytes,
 }
@@ -59,8 +60,11 @@ impl Search<'_> {
         let mut by_inode = BTreeMap::<_, Vec<_>>::new();
         self.listing.entries.values().for_each(|it| by_inode.entry(it.inode).or_default().push(it));
         // A copy that is not read must leave its entry to a truncated original, so it comes last.
-        let (copies, others): (Vec<_>, Vec<_>) =
-            self.map.files.iter().partition(|(_, file)| matches!(file.usage, Usage::CopyOf(_)));
+        let (copies, others): (Vec<_>, Vec<_>) = self
+            .map
+            .files
+            .iter()
+            .partition(|(_, file)| matches!(file.usage, Usage::CopyOf(_) | Usage::Ignored));
         for files in [others, copies] {
             let mut missing = Vec::new();
             for (&id, file) in files {
@@ -107,11 +111,18 @@ impl Search<'_> {
         Ok(samples.is_empty() || has_all(&entry.open()?.0, &samples)?)
     }
 
-    /// Whether `entry` is a rotated file that at most begins with all that the closed file `id` had, such as a header.
+    /// Whether `entry` is a rotated file that at most begins with all that the closed or ignored file `id` had, such as a header.
     fn is_later_generation(&self, id: FileId, entry: &Entry) -> bool {
         let mut extents = self.map.streams.iter().flat_map(|it| &it.extents);
+        let length = match &self.map.files[&id] {
+            KnownFile { usage: Usage::ReadUntil(end), .. } => Some(*end),
+            KnownFile { usage: Usage::Ignored, samples, .. } => {
+                samples.last().map(|it| it.bytes.end)
+            }
+            _ => None,
+        };
         self.is_home
-            && matches!(self.map.files[&id].usage, Usage::ReadUntil(end) if end != entry.later_length)
+            && length.is_some_and(|it| it != entry.later_length)
             && rotated_from(&entry.name, |it| is_stream(self.map, it)).is_some()
             && !extents.any(|it| it.file == Some(id) && it.has_vanished)
     }
@@ -125,7 +136,7 @@ impl Search<'_> {
     ) -> io::Result<(Option<Located>, bool)> {
         let samples = self.samples(id);
         let damaged = |entry: &Entry| Some(Located { entry: entry.clone(), is_intact: false });
-        let damage = same.map(|it| damage(it, &samples)).transpose()?;
+        let damage = same.map(|it| damage(it, file, &samples)).transpose()?;
         let chain =
             self.map.streams.iter().find(|it| it.open_extent().is_some_and(|it| it.1 == id));
         let is_rotation =
@@ -168,7 +179,7 @@ impl Search<'_> {
                 .values()
                 .filter(is_later)
                 .filter_map(|it| Some((rank_in(&chain.name, &it.name)?, it)));
-            Some(ranked.min_by_key(|it| it.0)?.1)
+            Some(ranked.min_by_key(|it| (it.0 == Rank::Live, it.1.inode.born_nanos, it.0))?.1)
         });
         Ok(match (same, unclaimed.get(&file.name)) {
             (Some(_), _)
@@ -183,7 +194,8 @@ impl Search<'_> {
             }
             (None, Some(entry))
                 if !self.may_lose_files && chain.is_some_and(|it| !it.has_rotated())
-                    || self::damage(entry, &samples)? == Damage::Hole =>
+                    || self::damage(entry, file, &samples)? == Damage::Hole
+                    || chain.is_some() && has_first_span(&entry.open()?.0, file)? =>
             {
                 (damaged(entry), false)
             }
@@ -192,14 +204,20 @@ impl Search<'_> {
     }
 }
 
-fn damage(entry: &Entry, samples: &[Sample]) -> io::Result<Damage> {
+fn has_first_span(file: &File, known: &KnownFile) -> io::Result<bool> {
+    Ok(known.first_span.is_some() && has_all(file, known.first_span.as_slice())?)
+}
+
+fn damage(entry: &Entry, known: &KnownFile, samples: &[Sample]) -> io::Result<Damage> {
     let (file, length) = entry.open()?;
     let hole = hole_bytes(&file)?.unwrap_or(0);
     let beyond_hole = Vec::from_iter(samples.iter().filter(|it| it.bytes.start >= hole).cloned());
     let is_long_enough = samples.iter().all(|it| it.bytes.end <= length);
     Ok(if hole > 0 && is_long_enough && has_all(&file, &beyond_hole)? {
         Damage::Hole
-    } else if hole == 0 && has_all(&file, &samples[..samples.len().min(1)])? {
+    } else if hole == 0 && has_all(&file, &samples[..samples.len().min(1)])?
+        || has_first_span(&file, known)?
+    {
         Damage::LostEnd
     } else {
         Damage::OtherBytes

@@ -1,6 +1,6 @@
 //! Which names are those of streams, and which are what rotation makes of them.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 
 use etg_core::FileMap;
 use glob::{MatchOptions, Pattern};
@@ -16,15 +16,37 @@ const GENERATIONS_MAX: u32 = 100_000;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Naming(Option<Pattern>);
 
-/// Orders the files of one stream, oldest first.
+/// Orders the files of one stream, oldest first, as most rotation tools name them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rank<'a> {
     /// As `a.log.2`, which is older than `a.log.1`.
     Numbered(Reverse<u32>),
     /// As `a.log-20250131` or `a-2025-01-31T10-00-00.000.log`.
-    Dated(&'a str),
+    Dated(Stamp<'a>),
     /// The file that has the stream's own name.
     Live,
+}
+
+/// A time, which may end with a count. Its numbers are compared as numbers, so `2025-01-31.10` comes after `2025-01-31.9`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stamp<'a>(&'a str);
+
+impl Stamp<'_> {
+    fn numbers(&self) -> impl Iterator<Item = Option<u128>> {
+        self.0.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse().ok())
+    }
+}
+
+impl Ord for Stamp<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.numbers().cmp(other.numbers()).then(self.0.cmp(other.0))
+    }
+}
+
+impl PartialOrd for Stamp<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 impl Naming {
@@ -50,9 +72,14 @@ impl Naming {
 
     /// Whether `name` is that of a file which is read, of its `.done` file, or of a rotation of it, which may be compressed.
     pub(super) fn is_related(&self, name: &str) -> bool {
-        self.matches(name.strip_suffix(".done").unwrap_or(name))
+        self.matches(name.strip_suffix(".done").or(in_transit(name)).unwrap_or(name))
             || rotated_from(uncompressed(name).unwrap_or(name), |it| self.matches(it)).is_some()
     }
+}
+
+/// What the file `name` was called, if logrotate's `renamecopy` has set it aside to copy it to its rotated name.
+pub fn in_transit(name: &str) -> Option<&str> {
+    name.strip_suffix(".tmp")
 }
 
 pub fn is_compressed(name: &str) -> bool {
@@ -75,7 +102,7 @@ pub fn rotated_from(name: &str, is_wanted: impl Fn(&str) -> bool) -> Option<(Str
             let is_stamp = stamp.starts_with(|it: char| it.is_ascii_digit())
                 && stamp.bytes().all(|it| it.is_ascii_digit() || b".-_:TZ".contains(&it));
             let number = stamp.parse().ok().filter(|&it| it < GENERATIONS_MAX);
-            let rank = number.map_or(Rank::Dated(stamp), |it| Rank::Numbered(Reverse(it)));
+            let rank = number.map_or(Rank::Dated(Stamp(stamp)), |it| Rank::Numbered(Reverse(it)));
             (is_stamp && is_wanted(&original)).then_some((original, rank))
         })
     })
@@ -102,6 +129,7 @@ mod tests {
             ["s-1.log.10", "s-1.log.9", "s-1.log.0"],
             ["s-1.3.log", "s-1.2.log", "s-1.1.log"],
             ["s-1.log-20241231", "s-1.log-20250101", "s-1.log-2025010201"],
+            ["s-1.log.2025-01-31.9", "s-1.log.2025-01-31.10", "s-1.log.2025-02-01.1"],
             ["s-1-2025-01-31T10-00-00.000.log", "s-1-2025-01-31T10-00-00.001-size.log", "s-1.log"],
         ] {
             let ranks = names.map(|it| rank_in("s-1.log", it).expect(it));

@@ -16,9 +16,11 @@ use etg_span::Format;
 
 use super::content::{self, ends_whole, first_byte, has_all, has_line, head, padding};
 use super::copies::{CopyWatch, Likeness};
+use super::generations::Generations;
 use super::listing::{Entry, Listing, changing};
 use super::locating::{Located, Locations};
-use super::naming::{Naming, Rank, is_stream, rank_in, rotated_from};
+use super::naming::{Naming, Rank, in_transit, is_stream, rank_in, rotated_from};
+use super::returning::{self, Return};
 use crate::source::Change;
 use crate::stream_file::tail;
 
@@ -82,6 +84,16 @@ impl<'a> Revising<'a> {
                     return Err(changing());
                 }
             }
+            match usage {
+                Usage::Open if is_intact => self.note_first_span(id, &entry)?,
+                // What a closed file gains after it was cut short is new.
+                Usage::ReadUntil(end)
+                    if self.is_timed && !is_intact && entry.later_length < end =>
+                {
+                    self.ignore_rest_of(id, &entry, Usage::ReadUntil(entry.later_length))?
+                }
+                _ => {}
+            }
         }
         Ok(())
     }
@@ -103,6 +115,21 @@ impl<'a> Revising<'a> {
         let samples = ranges.into_iter().filter(|it| !it.is_empty()).map(|it| sample(file, it));
         self.file_mut(id).samples = samples.collect::<io::Result<_>>()?;
         self.has_changed = true;
+        Ok(())
+    }
+
+    /// Records the first span of the file `id`, once that is whole.
+    fn note_first_span(&mut self, id: FileId, entry: &Entry) -> io::Result<()> {
+        let known = &self.map.files[&id];
+        let start = known.samples.first().map(|it| it.bytes.start);
+        let Some(start) = start.filter(|_| self.is_timed && known.first_span.is_none()) else {
+            return Ok(());
+        };
+        let (file, _) = entry.open()?;
+        let first_span = content::first_span(&file, start..entry.length, self.format)?;
+        if first_span.is_some() && has_all(&file, &known.samples)? {
+            (self.file_mut(id).first_span, self.has_changed) = (first_span, true);
+        }
         Ok(())
     }
 
@@ -139,30 +166,49 @@ impl<'a> Revising<'a> {
                 _ => {}
             }
         }
+        // A writer may make its next file under a dated name, and only then turn the stream's link to that.
+        let live = self.map.streams.iter().filter_map(|it| self.listing.entries.get(&it.name));
+        let live = BTreeSet::from_iter(live.map(|it| it.inode));
+        self.found.files.retain(|id, it| {
+            self.map.files[id].usage != Usage::Ignored || !live.contains(&it.entry.inode)
+        });
         let mut unknown = self.unknown_entries();
         for stream in 0..self.map.streams.len() {
             let name = self.map.streams[stream].name.clone();
-            let Some(Entry { name: current, modified, .. }) = self.open_entry(stream).cloned()
+            let open = self.map.streams[stream].open_extent();
+            let Some(Located { entry: current, is_intact }) =
+                open.and_then(|it| self.found.files.get(&it.1)).cloned()
             else {
                 // Reading the stream shows what has become of its file.
                 unknown.retain(|it| it.name != name);
                 continue;
             };
-            let current_rank = rank_in(&name, &current);
-            if current_rank.is_none() && self.naming.matches(&current) {
-                changes.push(Change::NewFile(current));
+            if rank_in(&name, &current.name).is_none() && self.naming.matches(&current.name) {
+                changes.push(Change::NewFile(current.name));
                 continue;
             }
-            let mut rotations = self.listing.compressed_rotations(&name);
-            let unread =
-                rotations.find(|(rank, it)| Some(*rank) > current_rank && it.modified >= modified);
-            changes.extend(unread.map(|it| Change::CompressedUnread(it.1.name.clone())));
             // The stream `app_0.log` only looks like a rotation of `app.log`.
-            let mut later = Vec::from_iter(unknown.extract_if(.., |it| {
-                rank_in(&name, &it.name) > current_rank
+            let own = Vec::from_iter(unknown.extract_if(.., |it| {
+                (rank_in(&name, &it.name).is_some() || in_transit(&it.name) == Some(&name))
                     && (it.name == name || !is_stream(&self.map, &it.name))
             }));
-            later.sort_by_key(|it| rank_in(&name, &it.name));
+            let known = self.found.files.values().map(|it| &it.entry).filter(|&it| *it != current);
+            let generations = Generations::new((&name, &current), self.listing, known, &own);
+            let mut rotations = self.listing.compressed_rotations(&name);
+            let unread = rotations.find(|&(rank, it)| generations.is_later_if_compressed(it, rank));
+            changes.extend(unread.map(|it| Change::CompressedUnread(it.1.name.clone())));
+            let (mut later, older): (Vec<_>, _) =
+                own.into_iter().partition(|it| generations.is_later(it));
+            generations.leave_out_copies(&mut later)?;
+            generations.sort(&mut later);
+            // Once an old file is in the map, neither its name nor its times can make it pass for a later one.
+            for entry in older {
+                if self.naming.matches(&entry.name) {
+                    unknown.push(entry);
+                } else if is_intact {
+                    self.ignore(entry, Usage::Ignored)?;
+                }
+            }
             while let Some(&last) = later.last() {
                 let is_over = last.later_length > 0 && self.listing.is_done(&name);
                 if is_over || has_line(&last.open()?.0, last.later_length, self.format)? {
@@ -193,26 +239,22 @@ impl<'a> Revising<'a> {
         for stream in 0..self.map.streams.len() {
             self.close_if_lost(stream)?;
         }
-        let mut newcomers = Vec::new();
-        for (id, Located { entry, .. }) in self.found.files.clone() {
-            match self.map.files[&id].usage {
-                Usage::ReadUntil(end) if entry.later_length > end => {
-                    let family = self.family_of(&entry.name).map_or(entry.name.clone(), |it| it.0);
-                    newcomers.push(Newcomer {
-                        family,
-                        rank: Rank::Live,
-                        entry,
-                        known: Some((id, end)),
-                    });
-                }
-                Usage::CopyOf(length) if entry.later_length != length => {
-                    _ = self.found.files.remove(&id)
-                }
-                _ => {}
+        self.found.files.retain(|id, Located { entry, .. }| {
+            !matches!(self.map.files[id].usage, Usage::CopyOf(it) if it != entry.later_length)
+        });
+        self.take_back_returned_files()?;
+        let (mut newcomers, mut grown) = (Vec::new(), Vec::new());
+        for (&id, Located { entry, .. }) in &self.found.files {
+            if let Usage::ReadUntil(end) = self.map.files[&id].usage
+                && entry.later_length > end
+            {
+                let family = self.family_of(&entry.name).map_or(entry.name.clone(), |it| it.0);
+                let (entry, known) = (entry.clone(), Some((id, end)));
+                grown.push(Newcomer { family, rank: Rank::Live, entry, known });
             }
         }
-        let grown = std::mem::take(&mut newcomers);
-        let unknown = self.unknown_entries();
+        let mut unknown = self.unknown_entries();
+        unknown.retain(|it| !self.awaited.contains(&it.name));
         let open = Vec::from_iter(
             (0..self.map.streams.len()).filter_map(|it| self.open_entry(it)).cloned(),
         );
@@ -241,11 +283,34 @@ impl<'a> Revising<'a> {
                 (Likeness::None, Some((family, rank))) => {
                     newcomers.push(Newcomer { family, rank, entry: entry.clone(), known: None });
                 }
-                (Likeness::None, None) => {}
+                (Likeness::None, None) | (Likeness::Mirror, _) => {}
             }
         }
         newcomers.sort_by(|a, b| (&a.family, a.rank).cmp(&(&b.family, b.rank)));
         newcomers.into_iter().chain(grown).try_for_each(|it| self.place(it))
+    }
+
+    /// Takes the closed files that have come back into the map, and awaits those that may be on their way. A file with a rotated
+    /// name may also be a second copy of one that is still there.
+    fn take_back_returned_files(&mut self) -> io::Result<()> {
+        for entry in self.unknown_entries() {
+            let Some((_, rank)) = self.family_of(&entry.name) else { continue };
+            let located = |id| self.found.files.get(id).map(|it| &it.entry);
+            let files = self.map.files.iter().map(|(id, file)| (file, located(id)));
+            let files = files.filter(|it| it.1.is_none() || rank != Rank::Live);
+            let departed = self.map.departed.iter().map(|it| (it, None));
+            match returning::judge(entry, self.format, files.chain(departed))? {
+                Return::None => {}
+                Return::Unfinished => self.awaited.push(entry.name.clone()),
+                Return::SecondCopy => self.ignore(entry, Usage::CopyOf(entry.later_length))?,
+                Return::Of(known) => {
+                    self.map.departed.retain(|it| *it != known);
+                    let (id, name) = (self.add_file(entry), entry.name.clone());
+                    *self.file_mut(id) = KnownFile { name, inode: Some(entry.inode), ..known };
+                }
+            }
+        }
+        Ok(())
     }
 
     /// The name under which the file that is now called `name` was written, if that is a name of files which are read.
@@ -408,10 +473,10 @@ impl<'a> Revising<'a> {
             has_vanished: false,
         });
         (self.file_mut(id).usage, self.has_changed) = (Usage::Open, true);
-        match known.is_none() && entry.length > 0 {
-            true => self.take_samples(id, &entry.open()?.0, entry.length),
-            false => Ok(()),
+        if known.is_none() && entry.length > 0 {
+            self.take_samples(id, &entry.open()?.0, entry.length)?;
         }
+        self.note_first_span(id, entry)
     }
 
     fn append_truncation(&mut self, stream: usize) {
@@ -430,12 +495,18 @@ impl<'a> Revising<'a> {
     }
 
     fn ignore(&mut self, entry: &Entry, usage: Usage) -> io::Result<()> {
+        let id = self.add_file(entry);
+        self.ignore_rest_of(id, entry, usage)
+    }
+
+    /// Samples the file `id` as it is now, and gives it a `usage` by which none of that is read.
+    fn ignore_rest_of(&mut self, id: FileId, entry: &Entry, usage: Usage) -> io::Result<()> {
         let (file, ranges) =
             (entry.open()?.0, [head(0, entry.later_length), tail(0, entry.later_length)]);
         let samples = ranges.into_iter().filter(|it| !it.is_empty()).map(|it| sample(&file, it));
-        let (samples, id) = (samples.collect::<io::Result<_>>()?, self.add_file(entry));
+        let samples = samples.collect::<io::Result<_>>()?;
         let known = self.file_mut(id);
-        (known.samples, known.usage) = (samples, usage);
+        (known.samples, known.usage, self.has_changed) = (samples, usage, true);
         Ok(())
     }
 
@@ -451,7 +522,9 @@ impl<'a> Revising<'a> {
         }
         let extents = self.map.streams.iter().flat_map(|it| &it.extents);
         let in_extents = BTreeSet::from_iter(extents.filter_map(|it| it.file));
-        self.map.files.retain(|id, _| in_extents.contains(id) || self.found.files.contains_key(id));
+        let is_gone = |id: &FileId| !in_extents.contains(id) && !self.found.files.contains_key(id);
+        let gone = self.map.files.extract_if(.., |id, _| is_gone(id)).map(|it| it.1);
+        returning::remember(&mut self.map.departed, gone, self.listing);
         self.map.empty_names.retain(|it| self.listing.entries.contains_key(it));
     }
 }

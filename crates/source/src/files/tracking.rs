@@ -13,7 +13,7 @@ use super::content::{has_all, sample};
 use super::copies::CopyWatch;
 use super::listing::{Listing, Scope, changing};
 use super::locating::{Located, Locations, Search, Sightings};
-use super::naming::{Naming, rank_in};
+use super::naming::{Naming, in_transit, rank_in};
 use super::revising::Revising;
 use super::view::View;
 use crate::source::{Change, SourceError};
@@ -345,7 +345,9 @@ fn missing_stream(next: &Revising, may_be_gone: bool) -> Option<String> {
         let Some((_, id)) = chain.open_extent() else { return false };
         match next.found.files.get(&id) {
             Some(Located { entry, .. }) => {
-                !next.is_timed && rank_in(&chain.name, &entry.name).is_none()
+                !next.is_timed
+                    && rank_in(&chain.name, &entry.name).is_none()
+                    && in_transit(&entry.name) != Some(&chain.name)
             }
             None => !(next.is_timed && may_be_gone),
         }
