@@ -484,7 +484,7 @@ plant new-excuse-releases-nothing as_soon_as_its_open_end \
 file=planner/src/learning/history.rs
 plant failing-traces-revoke-what-is-usual of_a_failing_pod_is_marked \
     'is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now)' 'self.usually_comes(awaited, now, 0) && !self.has_waited_in_vain()'
-plant a-late-span-brings-no-wait-back until_one_span_is_late 'tally.was_late' 'false'
+plant a-late-span-brings-no-wait-back 'until_one_span_is_late falls_behind_during_a_fault' 'tally.was_late' 'false'
 plant excuse-needs-no-confirming that_the_sample_has_missed \
     'self.drawn < Draw::CONFIRMING_WEIGHT' 'false'
 plant one-answer-is-not-stored a_single_answer_is_remembered \
@@ -1102,3 +1102,13 @@ file=assembler/src/table/examining.rs plant piece-repeats-the-sampled-trace a_pi
     'is_early_piece && !has_unsent_spans' 'false'
 file=table/src/early.rs plant change-of-tenant-is-not-noted a_trace_says_that_its_pieces_had_another_tenant \
     'self.tenant.as_ref() != Some(&notes.tenant)' 'false'
+
+file=assembler/src/table/lateness.rs
+plant a-fault-teaches-lateness 'has_delayed_follow_ups nor_after_one_senders_link' \
+    'delay.own_millis > reach_millis' 'true'
+plant own-times-teach-nothing outlast_its_request_during_a_fault \
+    'delay.own_millis > reach_millis' 'false'
+file=hold/src/decode.rs plant linking-groups-count-as-one a_second_group_that_only_links \
+    'trace == facts.trace_id' 'false'
+file=assembler/src/table/survey.rs plant only-the-furthest-clock-is-ahead a_second_clock_that_is_ahead \
+    'self.is_as_old_by_its_own_clock()' 'false'

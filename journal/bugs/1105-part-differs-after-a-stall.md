@@ -17,7 +17,10 @@ In that case only a trace that seemed old by a *right* clock was marked.
 
 **Tests.** The frozen `part_differs_after_a_long_stall`, which was a known failure.
 
-**What remains.** The plans know only the clock that is furthest ahead. A table without its postings still misses a trace whose spans all come from a second clock that is ahead by much less.
-A repair is [no longer affected](361-repair-beside-damaged-tables.md). But without postings, a partial trace whose root was resent from such a clock has the same spans at the same times as a whole one. Marking both fails `fast_clock_beside_damaged_tables`, and marking
-neither fails `marks::a_second_clock_that_is_ahead_hides_no_loss_…`, which is a known failure. The seed 389109190139 is the cost above: the trace began at 48.2 s, and a forgotten span from a fast clock had ended at 49.2 s. It is frozen as the known failure
+**A second clock.** The plans know only the clock that is furthest ahead, so a table without its postings missed a trace whose spans all came from one that was ahead by much less. But no span enters before it has ended, so a prompt span shows its own clock's lead.
+The trace's start is now also compared with that lead taken off. A trace with right clocks has no lead, and gets no further mark. The test is `marks::a_second_clock_that_is_ahead_hides_no_loss_…`.
+
+**What remains.** A repair is [no longer affected](361-repair-beside-damaged-tables.md). But the resent spans may be the only ones from the second clock. Take a root from a clock that is 38 s ahead, which enters at 20 s and again at 55 s, and a root from a clock that is 3 s ahead, which enters once at 55 s.
+Without the postings and the blocks of 20 s, both have the same bytes at the same time, and only the first trace has lost a span. Marking both fails `fast_clock_beside_damaged_tables`, and marking
+neither fails `marks::nor_does_a_second_clock_that_only_the_resent_root_has`, which is a known failure. The seed 389109190139 is the cost above: the trace began at 48.2 s, and a forgotten span from a fast clock had ended at 49.2 s. It is frozen as the known failure
 `clock_ahead_marks_a_whole_trace_beside_damaged_tables`. Only a second copy of the postings would decide both.

@@ -617,13 +617,14 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | CM1 | [A stranger can pose as a dead node, an assembler out of reach counts as stopped, and a removed receiver as dead](cm1-three-answers-of-the-commands.md) | fixed |
 | UA1 | [A pod's 503 passes for a load balancer's, and its trace is partial without a mark](ua1-503-passes-for-a-load-balancer.md) | fixed |
 | PX1 | [The upstream of a proxy that names none is not awaited after a reply](px1-proxy-without-an-upstream.md) | fixed |
-| LK1 | [Consumer groups that only link to a message count as one](lk1-linking-groups-count-as-one.md) | open |
+| LK1 | [Consumer groups that only link to a message count as one](lk1-linking-groups-count-as-one.md) | fixed |
+| FU2 | [A fault teaches that follow-ups come late](fu2-a-fault-teaches-lateness.md) | fixed |
 | FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | fixed |
-| FE1 | [With a reach in lines, rotated files whose numbers count upwards are skipped](fe1-rotations-that-count-upwards.md) | open |
-| FE2 | [With a reach in time, the copy of a rotated file is read again](fe2-copy-of-a-rotated-file.md) | open |
+| FE1 | [With a reach in lines, rotated files whose numbers count upwards are skipped](fe1-rotations-that-count-upwards.md) | fixed |
+| FE2 | [With a reach in time, the copy of a rotated file is read again](fe2-copy-of-a-rotated-file.md) | fixed |
 | FE3, FE4 | [A steady sender is not awaited if its receiver restarts as it is cut off](fe3-steady-sender-does-not-reconnect.md) | fixed |
 | FE5 | [After all nodes were cut off, whole traces are marked for 100 s](fe5-silence-is-dated-too-early.md) | fixed |
 | FE6 | [The store's version rises while older processes are still needed](fe6-version-rises-too-soon.md) | open |
-| FE7 | [With a reach in lines, a file under an unusual name brings old files back](fe7-old-rotations-are-appended.md) | open |
+| FE7 | [With a reach in lines, a file under an unusual name brings old files back](fe7-old-rotations-are-appended.md) | fixed |
 | FE8 | [A follow-up is learned from too few traces, and holds whole ones](fe8-follow-up-learned-by-chance.md) | open |
 | FE9, FE10 | [A steady sender that loses only some packets is not awaited to the end](fe9-one-way-cuts-of-a-steady-sender.md) | FE9 fixed, FE10 open |

@@ -270,7 +270,7 @@ pub struct Lack {
     pub signature: Signature,
     /// The ID of the missing parent, of the call, or of the span that has sent the message.
     pub span_id: [u8; 8],
-    /// The groups that had consumed the message. `None` stands for all that only link to it.
+    /// The groups that had consumed the message. `None` stands for all that link to it from other traces.
     pub groups: Vec<Option<u32>>,
     /// Some consumer had linked to it, perhaps one of those groups.
     pub was_linked: bool,

@@ -17,14 +17,23 @@ use crate::expectation::{COUNTED_CONSUMERS_MAX, Signs};
 use crate::outline::{CallEnd, ExitKind, Outline, SHARING_MAX};
 use crate::span::SpanId;
 
-/// A span, filed under its own ID or its parent's.
+/// A span, filed under its own ID or its parent's, or a link, filed under the span that it names.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
 )]
 pub struct Clue {
     about: SpanId,
     place: Place,
-    span: Outline,
+    what: What,
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+enum What {
+    Span(Outline),
+    /// A consumer of this group links to the span that the clue is about.
+    Link(u32),
 }
 
 /// In Zipkin's model, a server span has the ID of its call, and so must come after that.
@@ -38,6 +47,10 @@ enum Place {
 }
 
 impl Clue {
+    pub(crate) fn of_link((about, group): (SpanId, u32)) -> Self {
+        Self { about, place: Place::Child, what: What::Link(group) }
+    }
+
     /// Clues must be sorted by these two numbers. Those that have the same may come in any order.
     pub fn key(&self) -> (u64, u64) {
         (u64::from_be_bytes(self.about.0), self.place as u64)
@@ -59,7 +72,11 @@ impl Outline {
     pub fn clues(self) -> impl Iterator<Item = Clue> {
         let own = if self.is_server { Place::ItselfAsServer } else { Place::Itself };
         let places = [Some((self.id, own)), self.parent.zip(Some(Place::Child))];
-        places.into_iter().flatten().map(move |(about, place)| Clue { about, place, span: self })
+        places.into_iter().flatten().map(move |(about, place)| Clue {
+            about,
+            place,
+            what: What::Span(self),
+        })
     }
 }
 
@@ -71,8 +88,8 @@ struct Parent {
     has_delegated: bool,
     has_follow_up: bool,
     groups: BTreeSet<u32>,
-    /// A link to it may be that of a child, which is counted already.
-    has_linking_child: bool,
+    /// A link to it may be that of a consumer within the trace, which is counted already.
+    has_linking_consumer: bool,
 }
 
 /// What the sorted clues of a trace add up to.
@@ -92,10 +109,16 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
     }
 
     /// Takes in the next clue in their order. It may be a copy.
-    pub fn add(&mut self, Clue { about, place, span }: Clue) {
+    pub fn add(&mut self, Clue { about, place, what }: Clue) {
         if self.about.replace(about) != Some(about) {
             self.judge_parents();
         }
+        let span = match what {
+            What::Span(span) => span,
+            What::Link(group) => {
+                return self.parents.iter_mut().for_each(|it| it.add_group(group, true));
+            }
+        };
         if place == Place::Child {
             let verdict = match span.entry.is_some_and(|it| it.is_from_outside) {
                 true => Some(Verdict::Excused),
@@ -108,7 +131,7 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
             call.attempts.add(&call.span, &span);
         }
         if self.parents.len() < SHARING_MAX && self.parents.iter().all(|it| it.span != span) {
-            let (attempts, has_delegated, has_follow_up, groups, has_linking_child) =
+            let (attempts, has_delegated, has_follow_up, groups, has_linking_consumer) =
                 Default::default();
             self.parents.push(Parent {
                 span,
@@ -116,7 +139,7 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
                 has_delegated,
                 has_follow_up,
                 groups,
-                has_linking_child,
+                has_linking_consumer,
             });
         }
     }
@@ -133,7 +156,7 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
             let count = match exit.kind {
                 _ if parent.has_delegated => continue,
                 ExitKind::Message => {
-                    let is_linked = !parent.has_linking_child && (self.is_linked)(span.id);
+                    let is_linked = !parent.has_linking_consumer && (self.is_linked)(span.id);
                     parent.groups.len() + usize::from(is_linked)
                 }
                 ExitKind::Forwarded | ExitKind::HandedOver => parent.has_follow_up.into(),
@@ -146,13 +169,16 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
 }
 
 impl Parent {
+    fn add_group(&mut self, group: u32, has_links: bool) {
+        self.groups.extend((self.groups.len() < COUNTED_CONSUMERS_MAX).then_some(group));
+        self.has_linking_consumer |= has_links;
+    }
+
     fn add_child(&mut self, child: &Outline, verdicts: &Verdicts) {
         self.has_follow_up |= child.is_follow_up_of(&self.span);
         if let Some(entry) = child.entry {
             self.attempts.add(&self.span, child);
-            self.groups.extend((self.groups.len() < COUNTED_CONSUMERS_MAX).then_some(entry.group));
-            self.has_linking_child |= entry.has_links;
-            return;
+            return self.add_group(entry.group, entry.has_links);
         }
         self.has_delegated |= match self.span.exit.map(|it| it.kind) {
             Some(ExitKind::Abandoned | ExitKind::Replied) => {

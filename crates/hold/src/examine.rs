@@ -9,6 +9,7 @@ use crate::expectation::{Fate, Signs};
 use crate::messages::Consumers;
 use crate::open_end::OpenEnd;
 use crate::outline::{Exit, ExitKind, Outline, Sorted};
+use crate::outlines::Outlines;
 use crate::proxied::UnservedCalls;
 use crate::served::Served;
 use crate::span::SpanId;
@@ -34,9 +35,9 @@ pub struct Examined {
     pub implied_lacks: BTreeSet<Signature>,
     /// The other signatures, of calls that a nested request has carried out. They must not be excused, but say nothing of what is usual.
     pub wrappers: BTreeSet<Signature>,
-    /// For the answers that would be awaited only if they were usual or slow: by how many milliseconds they have
-    /// [arrived](Outline::arrived_at) after the span that announced them, if at all.
-    pub delays: BTreeMap<Signature, u64>,
+    /// For the answers that would be awaited only if they were usual or slow, if they have [arrived](Outline::arrived_at) after the
+    /// span that announced them.
+    pub delays: BTreeMap<Signature, Delay>,
     /// What it shows of a span [behind](Signature::behind) each peer that has not sent its own.
     pub sightings: BTreeMap<Signature, Sighting>,
     /// The ends of the signatures that have no answer, awaited or not, those that are doubted, and all messages. One of each signature comes
@@ -46,13 +47,42 @@ pub struct Examined {
     pub guessed_lacks: Vec<Lack>,
 }
 
+/// By how much some spans have arrived after those that announced them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Delay {
+    /// The longest such time.
+    pub millis: u64,
+    /// When the span arrived that announced the one with that delay.
+    pub announced_at_millis: u64,
+    /// The longest that is also due to the spans themselves, since one has ended so much later than the other by its own times.
+    pub own_millis: u64,
+}
+
+impl Delay {
+    fn of(child: &Outline, parent: &Outline) -> Self {
+        let Some((arrival_millis, announced_at_millis)) =
+            child.arrival_millis.zip(parent.arrival_millis)
+        else {
+            return Self::default();
+        };
+        let millis = arrival_millis.saturating_sub(announced_at_millis);
+        let outlived_millis = child.times.1.saturating_sub(parent.times.1) / 1_000_000;
+        Self { millis, announced_at_millis, own_millis: millis.min(outlived_millis) }
+    }
+
+    fn and(self, other: Self) -> Self {
+        let longer = std::cmp::max_by_key(self, other, |it| it.millis);
+        Self { own_millis: self.own_millis.max(other.own_millis), ..longer }
+    }
+}
+
 impl Examined {
     /// Tallies what the trace shows however it came to be looked at, and however often: which peers reply, which calls have nested
-    /// requests, and which spans arrive more than `reach_millis` after the span that announces them.
-    pub fn tally_beside_answers(&self, reach_millis: u64, tallies: &mut Tallies) {
+    /// requests, and which spans have a delay that `is_late`.
+    pub fn tally_beside_answers(&self, is_late: impl Fn(Delay) -> bool, tallies: &mut Tallies) {
         self.replied.iter().for_each(|&it| tallies.add_reply(it));
         self.wrappers.iter().for_each(|&it| tallies.add_further_answers(it, 1));
-        let late = self.delays.iter().filter(|it| *it.1 > reach_millis);
+        let late = self.delays.iter().filter(|it| is_late(*it.1));
         late.for_each(|(&it, _)| tallies.add_lateness(it));
     }
 }
@@ -60,15 +90,19 @@ impl Examined {
 /// Finds the open ends among the outlines of a trace's spans, with the `verdicts` that were learned. `is_linked` tells which of
 /// them a consumer links to.
 pub fn examine(
-    spans: Vec<Outline>,
+    outlines: impl Into<Outlines>,
     is_linked: impl Fn(SpanId) -> bool,
     verdicts: &Verdicts,
 ) -> Examined {
+    let Outlines { spans, linking_groups } = outlines.into();
     let mut spans = Sorted::new(spans);
     let upstreams = upstream::settle(&mut spans);
     let has_message = spans.iter().any(|it| it.exit.is_some_and(|it| it.kind == ExitKind::Message));
-    let consumers =
-        if has_message { Consumers::of(&spans, &is_linked) } else { Consumers::default() };
+    let consumers = if has_message {
+        Consumers::of(&spans, &linking_groups, &is_linked)
+    } else {
+        Consumers::default()
+    };
     let served = Served::of(&spans, verdicts);
     let unserved = UnservedCalls::of(&spans, &served.calls, verdicts);
     let unpaired = Unpaired::of(&spans, &served.calls);
@@ -129,17 +163,20 @@ pub fn examine(
 #[derive(Clone, Copy, Default)]
 struct Children {
     exist: bool,
-    /// Set if one is a [follow-up](Outline::is_follow_up_of): by how many milliseconds the last of those has arrived after its parent.
-    delay: Option<u64>,
+    /// Set if one is a [follow-up](Outline::is_follow_up_of).
+    delay: Option<Delay>,
 }
 
 impl Children {
     fn of_each(spans: &Sorted) -> Vec<Self> {
         let mut all = vec![Self::default(); spans.len()];
         for (child, place) in spans.iter().filter_map(|it| Some((it, it.parent_place()?))) {
-            let delay =
-                child.is_follow_up_of(&spans[place]).then(|| child.delay_after(&spans[place]));
-            all[place] = Self { exist: true, delay: all[place].delay.max(delay) };
+            let (parent, children) = (&spans[place], &mut all[place]);
+            children.exist = true;
+            if child.is_follow_up_of(parent) {
+                children.delay =
+                    Some(children.delay.unwrap_or_default().and(Delay::of(child, parent)));
+            }
         }
         all
     }
@@ -237,10 +274,10 @@ impl<'a> Ends<'a> {
         let interceptions = exit.interceptions(self.verdicts);
         // The peer's verdict says whether the span usually comes. This signature only learns whether to wait, so it counts as usual.
         self.answers.extend(interceptions.zip(Some(1)));
-        if let Some(millis @ 1..) = children.delay.filter(|_| kind.is_implied()) {
+        if let Some(delay) = children.delay.filter(|it| it.millis > 0 && kind.is_implied()) {
             for signature in [signature].into_iter().chain(interceptions) {
                 let longest = self.found.delays.entry(signature).or_default();
-                *longest = millis.max(*longest);
+                *longest = longest.and(delay);
             }
         }
         if exit.may_be_intercepted && !is_closed {

@@ -49,6 +49,7 @@ impl LateAnswers {
                 {
                     true
                 }
+                Awaited::Consumer if span.linked_in_trace.contains(&id) => true,
                 // A shared ID is that of Zipkin's model.
                 _ => span.is_entry() && (span.parent == Some(id) || span.id == id),
             };

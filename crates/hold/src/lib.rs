@@ -35,7 +35,7 @@
 //! # What it cannot see
 //!
 //! Work that no span announces and that earlier traces have seldom had, such as a background thread that outlives its
-//! request by more than the reach. A consumer group that no earlier trace has shown, or that only links to a message beside another. And
+//! request by more than the reach. A consumer group that no earlier trace has shown, or whose message a group in another trace links to as well. And
 //! the late parent of an endpoint whose callers are mostly outside, though its trace is marked if such a parent was ever
 //! seen, or may well have been missed. Such spans become late records.
 //!
@@ -67,6 +67,7 @@ mod messages;
 mod open_end;
 mod open_ends;
 mod outline;
+mod outlines;
 mod peers;
 mod proxied;
 mod served;
@@ -79,10 +80,11 @@ mod value;
 pub use absentees::{Absentee, absentees};
 pub use clues::{Clue, Reckoning};
 pub use decode::{consumer_links, service_name};
-pub use examine::{Examined, examine};
+pub use examine::{Delay, Examined, examine};
 pub use expectation::Signs;
 pub use late::LateAnswers;
 pub use open_end::OpenEnd;
 pub use open_ends::{missing_spans, open_ends, open_ends_with_threshold};
 pub use outline::{ABANDONED_CALL_DURATION_MIN, Outline, Service};
+pub use outlines::Outlines;
 pub use span::{SpanFacts, SpanId, SpanKind};

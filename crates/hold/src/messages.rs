@@ -27,7 +27,7 @@ const COPIED_GROUPS_MAX: usize = 8;
 /// Two hosts' clocks seldom differ by more than this.
 const SKEW_NANOS: u64 = 1_000_000_000;
 
-/// For each span whose message has been consumed, the groups that have done so. `None` stands for all that only link to it.
+/// For each span whose message has been consumed, the groups that have done so. `None` stands for all that link to it from other traces.
 type Groups = BTreeMap<SpanId, Vec<Option<u32>>>;
 
 /// What an entry span is to the messages above it.
@@ -94,9 +94,13 @@ impl Ambiguity {
 }
 
 impl Consumers {
-    /// A link does not say who made it, so all links to a span count as one group. They count as none if they may be
-    /// those of a consumer that is the span's child too.
-    pub fn of(spans: &Sorted, is_linked: impl Fn(SpanId) -> bool) -> Self {
+    /// The `linking_groups` are those within the trace. Of a link from another trace it is not known who made it, so all those to a span
+    /// count as one group. They count as none if they may be those of a consumer within the trace.
+    pub fn of(
+        spans: &Sorted,
+        linking_groups: &BTreeSet<(SpanId, u32)>,
+        is_linked: impl Fn(SpanId) -> bool,
+    ) -> Self {
         let (mut found, mut linking) = (Self::default(), BTreeSet::new());
         for span in spans.iter() {
             let Some((sender, entry)) = span.parent.zip(span.entry) else { continue };
@@ -108,6 +112,10 @@ impl Consumers {
             };
             linking.extend(entry.has_links.then_some(sender));
             settle(groups, spans, sender, Some(entry.group));
+        }
+        for &(sender, group) in linking_groups {
+            linking.insert(sender);
+            settle(&mut found.groups, spans, sender, Some(group));
         }
         for span in spans.iter().filter(|it| is_linked(it.id) && !linking.contains(&it.id)) {
             settle(&mut found.groups, spans, span.id, None);

@@ -89,6 +89,8 @@ pub struct SpanFacts<'a> {
     pub start_nanos: u64,
     /// Whether it links to any span.
     pub has_links: bool,
+    /// The spans of its own trace to which it links, if it is a consumer.
+    pub(crate) linked_in_trace: Vec<SpanId>,
     /// It is an entry span with an exception among its events.
     pub(crate) has_exception: bool,
     /// The name of its service, if it was decoded [with its resource](Self::of_item).

@@ -42,6 +42,7 @@ fn span(number: u64, parent: u64, kind: SpanKind) -> SpanFacts<'static> {
         duration: Duration::from_secs(1),
         start_nanos: 0,
         has_links: false,
+        linked_in_trace: Vec::new(),
         has_exception: false,
         service: None,
         conventions: Conventions::default(),
@@ -115,7 +116,7 @@ fn of(service: &str, span: SpanFacts<'static>) -> SpanFacts<'static> {
 
 fn examined(spans: &[SpanFacts], verdicts: &Verdicts) -> Examined {
     let outline = |it: &SpanFacts| it.outline(Service::named(it.service.as_deref(), &[]), &[]);
-    examine(spans.iter().map(outline).collect(), |_| false, verdicts)
+    examine(Vec::from_iter(spans.iter().map(outline)), |_| false, verdicts)
 }
 
 /// What `spans` await once all signatures of an `earlier` trace have this `verdict`.
@@ -379,11 +380,11 @@ fn any_trace() -> impl Strategy<Value = Vec<SpanFacts<'static>>> {
 
 /// What the clues of `outlines` add up to, after their way through a file.
 fn reckoned(
-    outlines: &[Outline],
+    outlines: impl Into<Outlines>,
     is_linked: impl Fn(SpanId) -> bool,
     verdicts: &Verdicts,
 ) -> Signs {
-    let mut clues = Vec::from_iter(outlines.iter().flat_map(|it| it.clues()));
+    let mut clues = Vec::from_iter(outlines.into().take_clues());
     clues.sort_by_key(Clue::key);
     let mut reckoning = Reckoning::new(is_linked, verdicts);
     clues.iter().for_each(|it| reckoning.add(Clue::from_bytes(&it.to_bytes())));
@@ -409,7 +410,7 @@ proptest! {
         let verdicts = Verdicts::from_iter(signatures.zip(verdicts).filter(is_possible));
         let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
         let is_linked = |it| it == id(linked);
-        let reckoned = reckoned(&[&outlines[..], &outlines].concat(), is_linked, &verdicts);
+        let reckoned = reckoned([&outlines[..], &outlines].concat(), is_linked, &verdicts);
         let examined = examine(outlines, is_linked, &verdicts);
         prop_assert_eq!(reckoned.has_open_ends, !examined.open_ends.is_empty());
         prop_assert_eq!(reckoned, examined.signs);

@@ -20,8 +20,8 @@ use crate::record::Record;
 use crate::runtime::run;
 use crate::scenario::{Layout, Limits, Scenario};
 use crate::world::{
-    Arrival, Batching, FailingTrace, Outage, Reconfiguration, SdkSpan, SdkTraffic, Span, Stream,
-    Timing, Transaction, World,
+    Arrival, Batching, FailingTrace, Habit, Outage, Reconfiguration, SdkSpan, SdkTraffic, Span,
+    Stream, Timing, Transaction, World,
 };
 
 /// [`Script::traffic`] adds one line to each stream so often.
@@ -111,6 +111,11 @@ impl SdkSpan {
     /// It is a consumer of this group.
     pub fn in_group(self, group: u8) -> Self {
         Self { group, ..self }
+    }
+
+    /// It shares its name with all spans that have this `habit`.
+    pub fn with_habit(self, habit: Habit) -> Self {
+        Self { habit: Some(habit), ..self }
     }
 
     /// It lasts so long.

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use etg_conventions::{duration_nanos, is_possible_time};
-use etg_core::{Verdicts, WindowId};
-use etg_hold::{Clue, Examined, Outline, Reckoning, Service, Signs, SpanFacts, SpanId, examine};
+use etg_core::{LatestClock, Verdicts, WindowId};
+use etg_hold::{Clue, Examined, Outlines, Reckoning, Service, Signs, SpanFacts, SpanId, examine};
 use etg_index::EntryHash;
 use etg_span::otlp::Facts;
 use etg_span::{Format, Rules, TraceId};
@@ -77,8 +77,10 @@ struct Survey<'a> {
     has_late_error: bool,
     /// The first start of a span without a parent.
     root_millis: Option<u64>,
+    /// How far the clock of one of its spans is ahead at least, if the trace [may be old](Findings::may_have_old_start) for that.
+    ahead_millis: u64,
     services: Services,
-    outlines: Vec<Outline>,
+    outlines: Outlines,
     findings: Findings,
     /// What its clues show, if it was searched by those.
     reckoned: Option<Signs>,
@@ -121,7 +123,7 @@ impl<'a> Survey<'a> {
             searched_from: Some(origin.needs.searches_from),
             ..Findings::default()
         };
-        let (rules, outlines) = (None, Vec::with_capacity(row.pulled.spans().count()));
+        let (rules, outlines) = (None, Vec::with_capacity(row.pulled.spans().count()).into());
         Self {
             format,
             row,
@@ -136,6 +138,7 @@ impl<'a> Survey<'a> {
             old: None,
             has_late_error: false,
             root_millis: None,
+            ahead_millis: 0,
             services: Services::default(),
             outlines,
             findings,
@@ -162,8 +165,8 @@ impl<'a> Survey<'a> {
                 self.add(span);
             }
             is_giant |= seen.len() > HASHES_MAX;
-            while is_giant && let Some(outline) = self.outlines.pop() {
-                for clue in outline.clues() {
+            if is_giant {
+                for clue in self.outlines.take_clues() {
                     let (about, place) = clue.key();
                     let key = SortKey::within_trace(about, StreamId(0), Position(place), 0);
                     sorter.push(key, &clue.to_bytes()).await?;
@@ -202,7 +205,7 @@ impl<'a> Survey<'a> {
         if let Some((decoded, hold)) = decoded.flatten().zip(hold) {
             let service = self.services.of(self.format, span, &hold.silent_peers);
             let entered = self.row.pulled.entered(span.hash).map(|it| it.0);
-            self.outlines.push(decoded.outline(service, &hold.silent_peers).arrived_at(entered));
+            self.outlines.add(&decoded, (service, &hold.silent_peers), entered);
             let root_millis = decoded.parent.is_none().then_some(facts.start_nanos / 1_000_000);
             self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
         }
@@ -215,7 +218,7 @@ impl<'a> Survey<'a> {
         self.findings.last_end_millis = self.findings.last_end_millis.max(end_millis);
         self.add_length(span.hash, length.div_ceil(1_000_000));
         if has_start && facts.start_nanos > 0 {
-            self.add_age(span.bytes, facts);
+            self.add_age(span, facts);
         }
         Some(facts.start_nanos)
     }
@@ -245,7 +248,7 @@ impl<'a> Survey<'a> {
 
     /// Compares the span's own times with those of the spans that have left the lookback.
     #[inline]
-    fn add_age(&mut self, span: &[u8], Facts { start_nanos, end_nanos, .. }: Facts) {
+    fn add_age(&mut self, span: Span, Facts { start_nanos, end_nanos, .. }: Facts) {
         let (findings, bounds) = (&mut self.findings, self.window.plan.settings.bounds);
         let start_millis = start_nanos / 1_000_000;
         let plausible = Some(start_millis).filter(|&it| self.origin.is_plausible_start(it));
@@ -256,6 +259,15 @@ impl<'a> Survey<'a> {
             // If it is from the clock that was ahead, it began in the time of the expired postings.
             findings.is_as_old_as_expired_postings |=
                 age <= table.expired_postings.millis_before(table.remembers_from);
+            // No span enters before it has ended.
+            let since_entry = self
+                .row
+                .pulled
+                .entered(span.hash)
+                .map(|it| self.window.plan.indexed_until.since(it));
+            let entered_millis = table.indexed_at_millis.saturating_sub(since_entry.unwrap_or(0));
+            self.ahead_millis =
+                self.ahead_millis.max((end_nanos / 1_000_000).saturating_sub(entered_millis));
         }
         let forgotten_millis @ 1.. = self.origin.forgotten_until_millis else { return };
         let due_millis = end_nanos / 1_000_000 + bounds.reach.millis.unwrap_or(0);
@@ -269,7 +281,7 @@ impl<'a> Survey<'a> {
             let rules = self.rules.get_or_insert_with(|| self.window.plan.rules());
             // Any span of a sampled trace may have been its trigger.
             is_error = self.row.class() == etg_table::Class::Sampled
-                || Facts::of(self.format, span, Some(rules)).is_some_and(|it| it.is_error);
+                || Facts::of(self.format, span.bytes, Some(rules)).is_some_and(|it| it.is_error);
             self.has_late_error |= is_error;
             findings.has_old_error |=
                 is_error && is_old && (!is_long || end_nanos / 1_000_000 <= forgotten_millis);
@@ -300,6 +312,19 @@ impl<'a> Survey<'a> {
         })
     }
 
+    /// Whether it began in the time of the expired postings, if its first span is from a clock that its own spans show to be ahead. The
+    /// plans know only the clock that is furthest ahead. The span that shows it may have taken a reach to enter, which hides as much of the lead.
+    fn is_as_old_by_its_own_clock(&self) -> bool {
+        let table = self.window.table;
+        let kept_millis = table.expired_postings.millis_before(table.remembers_from);
+        let began = self.starts[1].map(|it| (it.0 / 1_000_000).saturating_sub(self.ahead_millis));
+        let age = began.and_then(|it| {
+            (self.origin.forgotten_until_millis + self.window.reach()).checked_sub(it)
+        });
+        self.ahead_millis > LatestClock::SKEW_MILLIS_MAX
+            && age.is_some_and(|it| it <= kept_millis + self.window.reach())
+    }
+
     /// See [`Findings::predates_expired_postings`]. Under light traffic they reach back for the whole patience, so no trace does.
     fn predates_expired_postings(&self) -> bool {
         let Window { plan, table, .. } = self.window;
@@ -321,8 +346,9 @@ impl<'a> Survey<'a> {
         let is_marked_for_length = self.longest_logical_millis > self.lookback_millis
             && self.window.plan.settings.hold.is_some();
         self.findings.has_old_error |= self.has_late_error && !is_marked_for_length;
-        self.findings.is_as_old_as_expired_postings |=
-            self.findings.has_old_start && self.is_as_old_as_expired_postings();
+        self.findings.is_as_old_as_expired_postings |= self.findings.has_old_start
+            && self.is_as_old_as_expired_postings()
+            || self.is_as_old_by_its_own_clock();
         self.findings.predates_expired_postings =
             self.findings.has_old_start && self.predates_expired_postings();
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;

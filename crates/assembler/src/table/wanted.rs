@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
-use etg_core::BlockEntry;
+use etg_core::{BlockEntry, ConnectionId, Route};
 use etg_index::Filter;
 use etg_span::TraceKey;
+use etg_span::otlp::Level;
 use etg_stream::LogicalTime;
 use etg_table::BlockId;
 
-use crate::fetch::{Target, call_length};
+use super::pool::Resource;
+use crate::fetch::{Pulled, Target, call_length};
 use etg_rpc::protocol::Slice;
 
 /// Every reply is asked for with the filter, so one call takes no further block once it has this many keys.
@@ -104,4 +106,14 @@ pub fn next_filter(targets: &VecDeque<Target<Want>>) -> (Vec<Slice>, Bytes) {
     let keys = targets.iter().take(count).flat_map(|target| &target.about.keys);
     let filter = Filter::encode(u32::BITS, keys.map(|key| key.fingerprint()));
     (targets.iter().take(count).map(|it| it.slice.clone()).collect(), filter.into())
+}
+
+/// How a span has come, if that is known. Something may be `known` of its resource.
+pub fn routes_of(pulled: &Pulled<Want>, known: Option<&Resource>) -> Option<[Route; 2]> {
+    let hash = || etg_index::resource_id(pulled.context[Level::Resource as usize]);
+    (pulled.connection != ConnectionId::UNKNOWN).then(|| {
+        let resource = known.map_or_else(hash, |it| *it.id.get_or_init(hash));
+        let stream = pulled.target.slice.block.stream;
+        [Route::of_connection(pulled.connection), Route::of_resource(resource, stream)]
+    })
 }

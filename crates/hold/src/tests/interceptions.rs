@@ -20,7 +20,7 @@ fn signs(spans: &[SpanFacts], verdicts: &[(Signature, Verdict)]) -> [bool; 2] {
     let verdicts = verdicts.iter().copied().collect();
     let signs = examined(spans, &verdicts).signs;
     let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
-    assert_eq!(reckoned(&outlines, |_| false, &verdicts), signs);
+    assert_eq!(reckoned(outlines, |_| false, &verdicts), signs);
     [signs.has_open_ends, signs.has_doubtful_excuse]
 }
 

@@ -137,7 +137,7 @@ fn signs_by_verdict(earlier: &[Signature], spans: &[SpanFacts]) -> [[bool; 3]; 4
         let signs = examined(spans, &verdicts).signs;
         let outlines =
             spans.iter().map(|it| it.outline(Service::named(it.service.as_deref(), &[]), &[]));
-        assert_eq!(reckoned(&Vec::from_iter(outlines), |_| false, &verdicts), signs);
+        assert_eq!(reckoned(Vec::from_iter(outlines), |_| false, &verdicts), signs);
         [signs.has_open_ends, signs.awaits_usual_span, signs.has_doubtful_excuse]
     })
 }
@@ -201,7 +201,8 @@ fn only_a_child_that_is_exported_apart_from_its_parent_can_be_late() {
             outline(child.clone(), 900),
             outline(child, 950),
         ];
-        Vec::from_iter(examine(outlines, |_| false, &Verdicts::NONE).delays.into_values())
+        let delays = examine(outlines, |_| false, &Verdicts::NONE).delays;
+        Vec::from_iter(delays.into_values().map(|it| it.millis))
     };
     assert_eq!(delays(span(2, 1, Server)), [800]);
     assert_eq!(delays(during(0, 9_000, span(2, 1, Internal))), [800]);
@@ -286,7 +287,7 @@ fn a_parent_that_may_be_behind_a_silent_peer_or_in_another_callee_marks_its_trac
         let outline = |it: &SpanFacts| {
             it.outline(Service::named(it.service.as_deref(), &[]), &["bank".into()])
         };
-        examine(spans.iter().map(outline).collect(), |_| false, &Verdicts::NONE).doubted_ends
+        examine(Vec::from_iter(spans.iter().map(outline)), |_| false, &Verdicts::NONE).doubted_ends
     };
     assert_eq!([is_marked((1, "shop")), is_marked((4, "cart"))], [parents(&[5]), parents(&[])]);
 }
@@ -312,4 +313,38 @@ fn the_spans_that_a_part_has_noted_are_named_until_they_come() {
     assert_eq!(words(&spans, false), all);
     spans.extend([span(4, 1, Server), span(9, 0, Server)]);
     assert_eq!(words(&spans, true), all[1..3]);
+}
+
+/// Each consumer takes both messages in one batch.
+#[test]
+fn groups_that_link_within_the_trace_are_told_apart_for_each_message() {
+    let consumer = |number| SpanFacts {
+        has_links: true,
+        linked_in_trace: vec![id(2), id(3)],
+        ..span(number, 1, Consumer)
+    };
+    let sent = [span(1, 0, Server), span(2, 1, Producer), span(3, 1, Producer)];
+    let outlines = |services: &[&str]| {
+        let mut outlines = Outlines::default();
+        sent.iter().for_each(|it| outlines.add(it, (Service::default(), &[]), None));
+        for (number, name) in (4..).zip(services) {
+            outlines.add(
+                &consumer(number),
+                (Service::named(Some(name.as_bytes()), &[]), &[]),
+                None,
+            );
+        }
+        outlines
+    };
+    let is_linked = |it| [id(2), id(3)].contains(&it);
+    let answers = examine(outlines(&["a", "b"]), is_linked, &Verdicts::NONE).answers;
+    let verdicts =
+        Verdicts::from_iter(answers.into_iter().map(|it| (it.0, Verdict::Answered(it.1))));
+    for (services, awaited) in [(&["a", "b"][..], 0), (&["a"], 2), (&["a", "a"], 2)] {
+        assert_eq!(examine(outlines(services), is_linked, &verdicts).open_ends.len(), awaited);
+        assert_eq!(reckoned(outlines(services), is_linked, &verdicts).has_open_ends, awaited > 0);
+    }
+    let mut late = LateAnswers::new(&examine(outlines(&["a"]), is_linked, &Verdicts::NONE).lacks);
+    late.add(&consumer(9), || Service::named(Some(b"b"), &[]));
+    assert_eq!(Vec::from_iter(late.finish(is_linked).0.into_values()), [2]);
 }

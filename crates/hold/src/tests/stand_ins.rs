@@ -7,7 +7,7 @@ use super::*;
 pub fn awaited_either_way(spans: &[SpanFacts]) -> Vec<OpenEnd> {
     let outlines =
         spans.iter().map(|it| it.outline(Service::named(it.service.as_deref(), &[]), &[]));
-    let reckoning = reckoned(&Vec::from_iter(outlines), |_| false, &Verdicts::NONE);
+    let reckoning = reckoned(Vec::from_iter(outlines), |_| false, &Verdicts::NONE);
     let ends = awaited(spans);
     assert!(ends.is_empty() || reckoning.has_open_ends, "the clues miss {ends:?}");
     ends

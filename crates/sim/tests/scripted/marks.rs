@@ -383,9 +383,20 @@ fn nor_does_one_whose_clock_is_ahead() {
 /// The same for a clock that is 38 s ahead, beside one that is an hour ahead. The lost span's block and its postings are gone.
 #[test]
 fn a_second_clock_that_is_ahead_hides_no_loss_from_a_table_without_postings() {
+    assert_a_second_clock_hides_no_loss(38.0);
+}
+
+/// Its error has a right clock. So the table gets just what it would of a whole trace whose root is prompt, and 3 s ahead.
+#[test]
+fn nor_does_a_second_clock_that_only_the_resent_root_has() {
+    assert_a_second_clock_hides_no_loss(0.0);
+}
+
+fn assert_a_second_clock_hides_no_loss(error_ahead: f64) {
     let at = |span: SdkSpan, stream, time: f64| span.enters(stream, time).ended_at(time + 38.0);
     let step = || SdkSpan::new(Internal).child_of(0);
-    let (lost, error) = (at(step(), 1, 20.0), at(step().failed(), 1, 70.0));
+    let (lost, error) =
+        (at(step(), 1, 20.0), step().failed().enters(1, 70.0).ended_at(70.0 + error_ahead));
     let copied = at(SdkSpan::new(Server), 0, 20.0).enters(0, 55.0);
     let script = Script::topic(2).reach_seconds(2.0).hold_seconds(30.0).lookback_seconds(20.0);
     let script = script.deletes_released_records().sdk_trace(&[copied, lost, error]);
