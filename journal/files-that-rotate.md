@@ -32,7 +32,8 @@ The truncation becomes an empty line of its own, whose block marks the traces wi
 
 ## What the simulation found
 
-`crates/sim/tests/rotation` runs the real source and reader against writers that act between any two calls and during each request to the store. It is apart from the simulation of the cluster, whose checkers take offsets for bytes.
+`crates/sim/tests/rotation` runs the real source and reader against writers that act between any two calls and during each request to the store. It is apart from the simulation of the cluster, as the real source goes by the file system's clock, and a seed would not repeat.
+The cluster's has the twists 51 and 52 instead. There a model of the source rotates the files, up to after every line, so that offsets jump, and deletes each as soon as the leader no longer needs it. It makes no truncations.
 
 | Finding | Fix |
 |---|---|
@@ -60,6 +61,23 @@ Seed 881059 of the simulation halted the work. One collector saw a truncation wh
 
 No seed caught the planted bug `a-file-is-closed-within-a-line`, as the simulation's writers finish their line before they rename. It has a test of its own now.
 
+## Three regressions
+
+The release 436a3c48 halted at any change, and ignored other files. Following rotations had made three cases worse than that.
+
+| Case | Cause | Now |
+|---|---|---|
+| A file that was cut to under 4 KiB, or replaced by its own start, was read again | It was too short for its first sample, and so seemed to have other bytes | It still has its first span, and so has only lost its end. That halts the work, as any larger cut does |
+| An old file that was uncompressed was read again | The map had forgotten it, or it was seen while half written | The map remembers departed files. A new file with the first span of one is left alone while it grows, and then counts as read |
+| A mirror held all output up for a minute | It looked like a copy in the making | Copying ends at the original's end, so a file that grows on after it has caught up is no copy |
+
+**Why the first span.** A shorter sample of the first bytes would fit every file with the same header or resource, and a truncation would then halt the work. A span has IDs, so no other file begins with it.
+A checksum for each line of the first 4 KiB would let the work go on from the cut. But it makes a small cut behave unlike a large one, and needs a revision for each new line. It was not built.
+
+**Why not the time of modification.** `gunzip` restores it, but only as its last step, and `zcat` does not.
+
+The tests are `a_file_that_loses_only_its_end_…` and `an_old_file_that_is_uncompressed_…` in `program`, and those of a cut, a mirror and a slow copy in `rotated_files.rs`.
+
 ## Cost
 
 `etg up` with 4 collectors read 3.2M lines in 16 files, five times with each development build in turn, on a busy machine. Less the CPU time of a run on nearly empty files, that took 0.69 s before and 0.66 s after with a reach in lines, and 1.32 and 1.34 s with `--follow` and a reach in time.
@@ -73,6 +91,7 @@ Streams are numbered, and a topic may gain partitions. To interleave all partiti
 
 - Rotation in copies on several machines halts. They would have to agree on where each file has ended.
 - `etg accept-gap` gives up a freed start only in a file that has never rotated.
-- A further file that mirrors a followed one, as `tee` makes it, looks like a copy in the making. Output waits for a minute.
+- A mirror whose name matches is read as a file of its own, as identical lines are two spans.
+- A closed file that is cut short and outgrows its old length between two looks is read on from that length.
 - A generation that is deleted, not compressed, before any node has seen it leaves only a hole in the numbers. So does logrotate while it renames, so that proves nothing.
-- The map is written whole at each rotation, about 250 bytes for each file that is kept.
+- The map is written whole at each rotation, about 300 bytes for each file that is kept or remembered, before compression.

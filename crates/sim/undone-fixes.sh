@@ -964,6 +964,9 @@ plant 190-gap-hides-a-takeover 'before_the_lost_segments_are_planned that_is_los
     '!floors.is_sealed && floors.newest_claim(slot).epoch > 1' 'false'
 
 suite=seeds
+file=source/src/block_reader.rs
+plant the-next-file-is-not-read while_files_rotate \
+    'interval.until > StreamEnd::at(end.next)' 'false'
 file=receive/src/sender_queues/faults.rs
 plant in3-seeds-miss-a-queue the_queue_of_a_shipped_collector \
     '(began..=retried_by).contains(&appeared)' 'false'

@@ -109,6 +109,16 @@ fn promises_hold_once_spans_within_processes_have_taught_the_store() {
 }
 
 #[test]
+fn promises_hold_while_files_rotate_and_are_deleted() {
+    const ROTATE: usize = 51;
+    let kinds = [(Kind::Lines, 60), (Kind::Time, 30), (Kind::Otlp, 30), (Kind::Hold, 20)];
+    let seeds =
+        kinds.into_iter().flat_map(|(kind, count)| (Twist::first_seed(ROTATE, kind)..).take(count));
+    let has_deleted_files = |it: &Record| it.offsets_released > etg_core::FileMap::STRIDE;
+    assert!(checked_seeds(seeds).iter().any(has_deleted_files), "no file was deleted");
+}
+
+#[test]
 fn promises_hold_with_receivers() {
     let records = first_seeds(Kind::Receivers, 100);
     assert!(records.iter().any(|it| !it.log.dropped.is_empty()), "no sender gave up");

@@ -1,4 +1,7 @@
 //! One collector's copies of the files, as a [`Source`] that behaves like [`etg_source::Files`].
+//!
+//! Files may rotate, so that the offsets jump. An old one is then deleted as soon as the leader says that it is not needed. How the real
+//! source finds rotations is simulated apart from the cluster, in `tests/rotation`.
 
 use std::io;
 use std::sync::Arc;
@@ -6,9 +9,10 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use etg_core::FileMap;
 use etg_rpc::protocol::CopyId;
 use etg_source::{
-    Change, Ends, Filled, More, Reader, Readers, Source, SourceError, TAIL_CHECKSUM_BYTES,
+    Change, Ends, FileEnd, Filled, More, Reader, Readers, Source, SourceError, TAIL_CHECKSUM_BYTES,
 };
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::{StreamExt, stream};
@@ -35,8 +39,9 @@ pub fn copy_of(sim: &Sim, host: Host) -> CopyId {
 
 struct FileReader<'a> {
     files: &'a Files,
-    /// All that this copy held when it was opened.
+    /// All that this copy of the file held when it was opened, and the stream's offset at which that begins.
     bytes: &'a [u8],
+    start: Offset,
     next: Offset,
     end: Offset,
 }
@@ -62,8 +67,17 @@ impl Files {
     async fn reader(&self, interval: Interval) -> Result<Box<dyn Reader + '_>, SourceError> {
         let Interval { stream, from, until } = interval;
         let size = self.end(stream)?.offset;
-        let bytes = &self.sim.scenario.world.streams[stream.index()].bytes[..size as usize];
-        let reader = FileReader { files: self, bytes, next: from.offset, end: until.offset };
+        let written = &self.sim.scenario.world.streams[stream.index()];
+        let file = written.file_at(from.offset, size);
+        let is_rotated = file.end + FileMap::STRIDE <= size;
+        let end = if is_rotated { until.offset.min(file.end) } else { until.offset };
+        let is_deleted = is_rotated && file.end <= self.sim.state().log_starts[stream.index()];
+        if is_deleted && from.offset < end {
+            return Err(Change::Vanished.into());
+        }
+        let [first, last] = [file.start, file.end].map(|it| (it % FileMap::STRIDE) as usize);
+        let (bytes, start) = (&written.bytes[first..last], file.start);
+        let reader = FileReader { files: self, bytes, start, next: from.offset, end };
         if reader.cursor(0)?.check != from.check {
             return Err(Change::Replaced.into());
         }
@@ -90,6 +104,14 @@ impl Source for Files {
         })
     }
 
+    async fn file_end(&self, interval: &Interval) -> Result<Option<FileEnd>, SourceError> {
+        let Interval { stream, from, until } = *interval;
+        let file =
+            self.sim.scenario.world.streams[stream.index()].file_at(from.offset, until.offset);
+        let (end, next) = (file.end, file.end + FileMap::STRIDE);
+        Ok((next <= until.offset).then_some(FileEnd { end, next, is_truncation: false }))
+    }
+
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {
         let open = move |place: usize| async move { (place, self.reader(intervals[place]).await) };
         stream::iter(0..intervals.len()).then(open).boxed()
@@ -100,7 +122,8 @@ impl FileReader<'_> {
     fn read_at(&self, offset: Offset, length: usize) -> Result<&[u8], SourceError> {
         self.files.unpaid_bytes.fetch_add(length as u64, Relaxed);
         self.files.sim.state().record.bytes_read += length as u64;
-        Ok(self.bytes.get(offset as usize..offset as usize + length).ok_or(Change::Short)?)
+        let first = (offset - self.start) as usize;
+        Ok(self.bytes.get(first..first + length).ok_or(Change::Short)?)
     }
 }
 
@@ -115,7 +138,7 @@ impl Reader for FileReader<'_> {
 
     fn cursor(&self, unused_bytes: usize) -> Result<Cursor, SourceError> {
         let offset = self.next - unused_bytes as u64;
-        let length = offset.min(TAIL_CHECKSUM_BYTES as u64);
+        let length = (offset - self.start).min(TAIL_CHECKSUM_BYTES as u64);
         let tail = self.read_at(offset - length, length as usize)?;
         let check = if tail.is_empty() { 0 } else { xxhash_rust::xxh3::xxh3_64(tail) };
         Ok(Cursor { check, ..Cursor::at(offset) })

@@ -1,9 +1,11 @@
 //! One stream's bytes, and how they grow over time.
 
+use std::ops::Range;
 use std::time::Duration;
 
+use etg_core::FileMap;
 use etg_span::Format;
-use etg_stream::StreamEnd;
+use etg_stream::{Offset, StreamEnd};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -28,6 +30,9 @@ pub struct Stream {
     pub ends_at: Duration,
     /// Set if the stream is a Kafka partition and not a file.
     pub partition: Option<Partition>,
+    /// The offsets in `bytes` at which its file is renamed and a new one is begun, in order. Each is the end of a record.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rotations: Vec<usize>,
 }
 
 // As text, the bytes repeat the lines, and compress to next to nothing.
@@ -41,9 +46,9 @@ serde_with::serde_conv!(
 impl Stream {
     /// A file that will hold `records`. The caller has yet to say when.
     pub fn unscheduled(format: Format, records: impl IntoIterator<Item = Lines>) -> Self {
-        let (bytes, lines, record_ends, ends_at, partition) = Default::default();
+        let (bytes, lines, record_ends, ends_at, partition, rotations) = Default::default();
         let growth = vec![(Duration::ZERO, 0)];
-        let mut stream = Self { bytes, lines, record_ends, growth, ends_at, partition };
+        let mut stream = Self { bytes, lines, record_ends, growth, ends_at, partition, rotations };
         for lines in records {
             format.frame(&otlp::encode(format, &lines), |bytes| stream.bytes.extend(bytes));
             stream.record_ends.push(stream.bytes.len());
@@ -98,10 +103,24 @@ impl Stream {
         self.partition = Some(partition);
     }
 
-    /// Where the file ends at `now`.
+    /// Where the stream of files ends at `now`. Its offsets jump at each rotation, once the new file has a byte.
     pub fn file_end(&self, now: Duration) -> StreamEnd {
-        let writes = self.growth.partition_point(|&(at, _)| at <= now);
-        StreamEnd { offset: self.growth[writes - 1].1 as u64, is_final: now >= self.ends_at }
+        let size = self.growth[self.growth.partition_point(|&(at, _)| at <= now) - 1].1;
+        let rotations = self.rotations.partition_point(|&it| it < size) as u64;
+        StreamEnd {
+            offset: size as u64 + rotations * FileMap::STRIDE,
+            is_final: now >= self.ends_at,
+        }
+    }
+
+    /// The offsets of the file that has this `offset`, while the stream ends at `end`. They all exceed their places in `bytes` by the
+    /// same multiple of [`FileMap::STRIDE`].
+    pub fn file_at(&self, offset: Offset, end: Offset) -> Range<Offset> {
+        let number = (offset / FileMap::STRIDE) as usize;
+        let start = number.checked_sub(1).map_or(0, |it| self.rotations[it]);
+        let size = *self.rotations.get(number).unwrap_or(&self.bytes.len());
+        let [start, size] = [start, size].map(|it| it as u64 + number as u64 * FileMap::STRIDE);
+        start..size.min(end)
     }
 
     /// When the record at `position` can first be read, or else when the stream ends.
