@@ -375,6 +375,9 @@ pub struct Tally {
     /// So many of the answers in [`Self::released`] came in late records, so their traces were counted by earlier tallies.
     #[serde(default)]
     pub late_answers: u32,
+    /// For a follow-up: so many of the answers in [`Self::released`] were not [late](Self::was_late), so no wait has brought them.
+    #[serde(default)]
+    pub prompt_answers: u32,
 }
 crate::growable!(Tally);
 
@@ -455,6 +458,13 @@ impl Tallies {
         if self.has_room_for_answers(signature, 1) {
             let tally = self.0.entry(signature).or_default();
             (tally.most, tally.was_late) = (tally.most.max(1), true);
+        }
+    }
+
+    /// Notes that an answer to `signature` which was just counted is [prompt](Tally::prompt_answers).
+    pub fn add_promptness(&mut self, signature: Signature) {
+        if let Some(tally) = self.0.get_mut(&signature) {
+            tally.prompt_answers = tally.released.answered.min(tally.prompt_answers + 1);
         }
     }
 

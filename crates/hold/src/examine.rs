@@ -85,6 +85,14 @@ impl Examined {
         let late = self.delays.iter().filter(|it| is_late(*it.1));
         late.for_each(|(&it, _)| tallies.add_lateness(it));
     }
+
+    /// For a released trace whose answers were tallied: notes which follow-ups it would have had without waiting for them.
+    pub fn tally_prompt_follow_ups(&self, is_late: impl Fn(Delay) -> bool, tallies: &mut Tallies) {
+        let answered =
+            self.answers.iter().filter(|it| it.1 > 0 && it.0.awaited() == Awaited::FollowUp);
+        let prompt = answered.filter(|it| !self.delays.get(&it.0).is_some_and(|&it| is_late(it)));
+        prompt.for_each(|it| tallies.add_promptness(it.0));
+    }
 }
 
 /// Finds the open ends among the outlines of a trace's spans, with the `verdicts` that were learned. `is_linked` tells which of

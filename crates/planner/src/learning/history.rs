@@ -15,7 +15,7 @@
 //!   ones or in the sample. So no number of traces that a bad pod or a stuck Collector leaves without it revokes that.
 //! - A usual callee is awaited even after its reply. So is any callee or follow-up that has come late, and in a quarter of the traces.
 //!   That ends when ten waits have been in vain, and begins again with one span that is late.
-//! - Failing traces speak for a follow-up only if the sample has hardly met its signature. `shares.rs` says how they are counted.
+//! - Failing traces speak for a follow-up only if the sample has hardly met its signature. `shares.rs` says how they are counted, and why a follow-up takes more of them.
 //!
 //! A parent's verdict is revoked only once its share has moved by an eighth, so that it does not flap.
 
@@ -117,7 +117,7 @@ impl History {
         if awaited.may_be_implied() {
             let elapsed_millis = now.since(self.seen_at);
             let is_awaited = matches!(self.verdict, Some(Verdict::Usual | Verdict::Slow));
-            self.failing.add(tally, is_awaited, now, elapsed_millis);
+            self.failing.add((awaited, tally), is_awaited, now, elapsed_millis);
             self.sampled.fade_over_time(elapsed_millis, RECENT_CALLS);
             self.sampled.add(tally.sampled);
         } else {
@@ -138,7 +138,7 @@ impl History {
         self.has_reply |= tally.has_reply;
         self.seen_at = now;
         if awaited.may_be_implied() {
-            self.sampled_streak.note(self.sampled, now);
+            self.sampled_streak.note(self.sampled.show_as_usual_in_sample(awaited), now);
             if self.usually_comes(awaited, now, wait_millis) {
                 self.usual_at = Some(now);
             }
@@ -171,11 +171,11 @@ impl History {
         let is_usual_in_sample = match self.verdict {
             // The traces that a policy keeps are held like failing ones, and join the sample only as they are released.
             Some(Verdict::Slow) => self.sampled_streak.outlasts(wait_millis, now),
-            _ => self.sampled.usually_have(),
+            _ => self.sampled.show_as_usual_in_sample(awaited),
         };
         // Failing traces overstate a follow-up, which may be the very span that has failed.
         let trusts_failing = awaited == Awaited::Callee || !self.is_sampled();
-        is_usual_in_sample || trusts_failing && self.failing.usually_have(now, wait_millis)
+        is_usual_in_sample || trusts_failing && self.failing.usually_have(awaited, now, wait_millis)
     }
 
     /// Whether the sample has met the signature often enough to speak for it.
@@ -187,8 +187,10 @@ impl History {
     fn is_worth_awaiting(&self, awaited: Awaited) -> bool {
         if self.is_sampled() {
             self.sampled.often_have()
-        } else if awaited == Awaited::Callee || self.verdict == Some(Verdict::Slow) {
+        } else if awaited == Awaited::Callee {
             self.failing.all.often_have()
+        } else if self.verdict == Some(Verdict::Slow) {
+            self.failing.all.often_have() && self.failing.all.still_gain_late()
         } else {
             // Many kinds of failure share the signature of one failing span. If some have a prompt child and others a
             // rare late one, waiting would hold most traces and complete hardly any.

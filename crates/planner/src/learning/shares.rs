@@ -8,7 +8,7 @@
 //! - **While a span is awaited, the traces that have it are released a hold before those that lack it.** For that long it
 //!   seems to come always. So a high share [must outlast the wait](Streak).
 
-use etg_core::{Share, Tally};
+use etg_core::{Awaited, Share, Tally};
 use etg_stream::LogicalTime;
 
 /// Counts are kept in fractions of a trace, as older traces fade.
@@ -19,7 +19,7 @@ pub const RECENT: u64 = 32 * ONE_TRACE;
 /// Traces that fade over time lose half their weight in about three minutes.
 const FADING_MILLIS: u64 = 256_000;
 
-/// The recent traces, those of them that had an answer, and those whose answer was in a late record.
+/// The recent traces, those of them that had an answer, and those whose answer was late.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Recent {
     pub traces: u64,
@@ -59,8 +59,24 @@ impl Recent {
         8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces
     }
 
-    pub fn usually_have(self) -> bool {
+    fn usually_have(self) -> bool {
         self.traces >= ENOUGH && 4 * self.answered >= 3 * self.traces
+    }
+
+    /// Whether a span of this kind counts as usual by these traces.
+    ///
+    /// Every span has a signature for follow-ups, and each is judged anew at every tally. Of those that have one in half of their traces,
+    /// about one in ten would pass three quarters by chance. So for a follow-up, the share must be three standard deviations above
+    /// that of `quarters` in four.
+    fn show_as_usual(self, awaited: Awaited, quarters: u64) -> bool {
+        let excess = u128::from((4 * self.answered).saturating_sub(quarters * self.traces));
+        let variance = u128::from(quarters * (4 - quarters) * ONE_TRACE) * u128::from(self.traces);
+        self.usually_have() && (awaited != Awaited::FollowUp || excess.pow(2) > 9 * variance)
+    }
+
+    /// The same for traces of the sample. Those are soon many, so chance matters only at first, and ten in a row will do.
+    pub fn show_as_usual_in_sample(self, awaited: Awaited) -> bool {
+        self.show_as_usual(awaited, 2)
     }
 
     pub fn often_have(self) -> bool {
@@ -71,6 +87,11 @@ impl Recent {
     pub fn often_gain_late(self) -> bool {
         Self::new(self.traces - self.answered + self.late, self.late).often_have()
     }
+
+    /// Whether an eighth of the traces that would lack the span without a wait still get it.
+    pub fn still_gain_late(self) -> bool {
+        8 * self.late >= self.traces - self.answered + self.late
+    }
 }
 
 /// For how long three quarters of some traces have had a span, without a break.
@@ -80,8 +101,8 @@ pub struct Streak {
 }
 
 impl Streak {
-    pub fn note(&mut self, traces: Recent, now: LogicalTime) {
-        self.since = self.since.or(Some(now)).filter(|_| traces.usually_have());
+    pub fn note(&mut self, is_usual: bool, now: LogicalTime) {
+        self.since = self.since.or(Some(now)).filter(|_| is_usual);
     }
 
     pub fn outlasts(self, millis: u64, now: LogicalTime) -> bool {
@@ -101,16 +122,25 @@ pub struct FailingTraces {
 
 impl FailingTraces {
     pub fn of(all: Recent) -> Self {
-        Self { all, ..Self::default() }
+        Self { all: Recent { late: all.answered, ..all }, ..Self::default() }
     }
 
     /// Takes in a `tally` that comes `elapsed_millis` after the last, at a time when the span `is_awaited` or not.
-    pub fn add(&mut self, tally: Tally, is_awaited: bool, now: LogicalTime, elapsed_millis: u64) {
+    pub fn add(
+        &mut self,
+        (awaited, tally): (Awaited, Tally),
+        is_awaited: bool,
+        now: LogicalTime,
+        elapsed_millis: u64,
+    ) {
         self.all.fade_over_time(elapsed_millis, RECENT);
         self.all.add(tally.released);
-        self.all.late =
-            self.all.answered.min(self.all.late + u64::from(tally.late_answers) * ONE_TRACE);
-        self.streak.note(self.all, now);
+        let late = match is_awaited {
+            true => tally.released.answered.saturating_sub(tally.prompt_answers),
+            false => tally.late_answers,
+        };
+        self.all.late = self.all.answered.min(self.all.late + u64::from(late) * ONE_TRACE);
+        self.streak.note(self.all.show_as_usual(awaited, 3), now);
         if is_awaited {
             self.prompt = Recent::default();
         } else {
@@ -121,7 +151,7 @@ impl FailingTraces {
     }
 
     /// Whether three quarters of the traces have the span, given that one without it is released within `wait_millis`.
-    pub fn usually_have(&self, now: LogicalTime, wait_millis: u64) -> bool {
-        self.prompt.usually_have() || self.streak.outlasts(wait_millis, now)
+    pub fn usually_have(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
+        self.prompt.show_as_usual(awaited, 3) || self.streak.outlasts(wait_millis, now)
     }
 }

@@ -331,6 +331,37 @@ fn prompt_follow_ups_of_some_failing_traces_and_a_late_one_hold_no_others() {
     assert_eq!(work.answer_late(3), Some(Verdict::Answered(1)));
 }
 
+/// Each of 200 signatures has a prompt follow-up in half of its failing traces, at random, and has had a late one.
+#[test]
+fn no_follow_up_becomes_usual_by_chance() {
+    for number in 0..200u64 {
+        let mut work = Lessons::new(Awaited::FollowUp);
+        work.come_late();
+        for trace in 0..300u64 {
+            let lot =
+                Signature::new(Awaited::Callee, [&number.to_le_bytes(), &trace.to_le_bytes()]);
+            let has_child = lot < Signature::of_hash(Awaited::Callee, 1 << 61);
+            assert_eq!(work.release(1, has_child.into()), Some(Verdict::Answered(1)), "{number}");
+        }
+    }
+    let mut always = Lessons::new(Awaited::FollowUp);
+    always.come_late();
+    assert_eq!(always.release(30, 30), Some(Verdict::Usual));
+}
+
+/// Four traces in ten have the follow-up. It is late for a while, and then in one trace of a hundred.
+#[test]
+fn a_follow_up_is_no_longer_awaited_once_waiting_brings_few() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.release(30, 0);
+    assert_eq!(work.answer_late(12), Some(Verdict::Slow));
+    let released = Share { traces: 100, answered: 40 };
+    let tally = Tally { released, most: 1, was_late: true, ..Tally::default() };
+    assert_eq!([work.add(tally), work.hand_over()], [Some(Verdict::Slow); 2]);
+    let verdicts = (0..10).map(|_| work.add(Tally { prompt_answers: 39, ..tally }));
+    assert_eq!(verdicts.last(), Some(Some(Verdict::Answered(1))));
+}
+
 /// A third of the calls still get a span. In each burst of failures, those traces are released first.
 #[test]
 fn awaiting_a_peer_does_not_keep_it_usual_for_ever() {
