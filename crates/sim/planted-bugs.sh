@@ -1106,6 +1106,8 @@ file=table/src/early.rs plant change-of-tenant-is-not-noted a_trace_says_that_it
 file=assembler/src/table/lateness.rs
 plant a-fault-teaches-lateness 'has_delayed_follow_ups nor_after_one_senders_link' \
     'delay.own_millis > reach_millis' 'true'
+plant a-long-cut-teaches-lateness a_time_without_cuts \
+    'entered.start < self.entered_after(entered.end)' 'false'
 plant own-times-teach-nothing outlast_its_request_during_a_fault \
     'delay.own_millis > reach_millis' 'false'
 file=hold/src/decode.rs plant linking-groups-count-as-one a_second_group_that_only_links \

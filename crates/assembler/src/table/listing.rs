@@ -65,6 +65,7 @@ impl<'a> Table<'a> {
 
     pub(super) fn add_blocks(&mut self, listing: &Listing) {
         for (block, entry, old_millis) in self.readable_blocks(listing) {
+            self.picker.lateness.note_block(&entry.entered);
             Arc::make_mut(&mut self.unowned).insert(block, entry.entered.clone());
             self.listed.insert(
                 block,

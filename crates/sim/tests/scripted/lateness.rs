@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use etg_core::Doubt::{HoldExpired, NotAwaited};
 use etg_sim::Fault::{Crash, SenderCut, Vanish};
-use etg_sim::Host::{Collector, Receiver};
+use etg_sim::Host::{Assembler, Collector, Receiver};
 use etg_sim::Role::{Consumer, Internal, Server};
 use etg_sim::{Habit, Record, Script, SdkSpan};
 
@@ -63,13 +63,14 @@ fn nor_after_one_senders_link_has() {
     assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 0.0)).check());
 }
 
+/// Each follow-up enters half a second within the reach. Those that enter while no cut is made seem to have come after it.
 #[test]
 fn nor_after_a_time_without_cuts() {
-    for script in [Script::receivers(3), crate::hold::store().lookback_seconds(60.0)] {
-        let collectors = script.hosts().into_iter().filter(|it| matches!(it, Collector(_)));
-        let script = script.fault_of_each(20.0..40.0, Crash, &Vec::from_iter(collectors));
-        assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 1.0)).check());
-    }
+    let script =
+        Script::receivers(3).fault_of_each(20.0..23.0, Crash, &[Assembler(0), Assembler(1)]);
+    assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 5.5)).check());
+    let script = Script::receivers(3).fault_of_each(20.0..40.0, Crash, &[0, 1, 2].map(Collector));
+    assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 5.5)).check());
 }
 
 #[test]
