@@ -71,6 +71,8 @@ The release 436a3c48 halted at any change, and ignored other files. Following ro
 | An old file that was uncompressed was read again | The map had forgotten it, or it was seen while half written | The map remembers departed files. A new file with the first span of one is left alone while it grows, and then counts as read |
 | A mirror held all output up for a minute | It looked like a copy in the making | Copying ends at the original's end, so a file that grows on after it has caught up is no copy |
 
+Looking for the same mistake found `sed -i.bak`, which looked like a rotation to a file that repeats every line. It now halts the work, as in the release.
+
 **Why the first span.** A shorter sample of the first bytes would fit every file with the same header or resource, and a truncation would then halt the work. A span has IDs, so no other file begins with it.
 A checksum for each line of the first 4 KiB would let the work go on from the cut. But it makes a small cut behave unlike a large one, and needs a revision for each new line. It was not built.
 

@@ -193,7 +193,7 @@ impl Files {
             let is_done = is_done(&chain.name)
                 || self.set.is_timed && entry.is_some_and(|it| is_done(&it.name));
             let is_quiet =
-                |it: &Entry| it.idle_time() >= revising::IDLE_MIN && !naming.matches(&it.name);
+                |it: &Entry| it.idle_time() >= listing::IDLE_MIN && !naming.matches(&it.name);
             let has_left =
                 !view.listing.entries.contains_key(&chain.name) && entry.is_none_or(is_quiet);
             let is_abandoned =

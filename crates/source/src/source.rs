@@ -309,6 +309,9 @@ pub enum Change {
     /// With a reach in lines, this rotated file was compressed before it was read.
     #[error("has a rotated file {0} beside it that was compressed before it was read")]
     CompressedUnread(String),
+    /// The first of these files begins with the spans of the second, which had its name before.
+    #[error("has a file {0} beside it that repeats the lines of {1}, which it has replaced")]
+    Rewritten(String, String),
 }
 
 impl Change {
@@ -339,6 +342,7 @@ impl Change {
             Self::Unfollowed(_) => {
                 format!("{self}; give that flag, move the file away, or start a new store")
             }
+            Self::Rewritten(name, aside) => format!("{self}; rename {aside} to {name} again"),
             Self::CompressedUnread(_) => format!("{self}; uncompress that file"),
             Self::GrownAfterEnd => format!(
                 "{self}; to read on, remove its `.done` file and run with --follow, or if all streams have \

@@ -293,3 +293,17 @@ async fn with_a_reach_in_lines_a_file_that_is_set_aside_and_copied_is_read_once(
         assert_eq!(site.start().await.unwrap(), [[older, &["a.log.1", "a.log"]].concat()]);
     }
 }
+
+#[tokio::test]
+async fn a_file_that_is_rewritten_beside_its_backup_is_not_read_again() {
+    for is_timed in [false, true] {
+        let site = Site::new(&["a.log"], is_timed).await;
+        site.rename("a.log", "a.log.bak");
+        site.write("a.log", &format!("{LINE}{}", LINE.replace('a', "b")));
+        let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
+        let outcome = files.ends(&[StreamId(0)]).await.map(drop);
+        assert_eq!(outcome, Err(Change::Rewritten("a.log".into(), "a.log.bak".into()).into()));
+        site.rename("a.log.bak", "a.log");
+        assert_eq!(site.start().await.unwrap(), [["a.log"]]);
+    }
+}

@@ -7,8 +7,7 @@ use std::sync::Arc;
 use etg_core::{Extent, FileMap, Gap, Gaps, Usage};
 use etg_stream::{Cursor, Offset, StreamId};
 
-use super::listing::Entry;
-use super::revising::IDLE_MIN;
+use super::listing::{Entry, IDLE_MIN};
 use super::view::View;
 use crate::source::{Change, SourceError};
 use crate::stream_file::StreamFile;

@@ -11,6 +11,9 @@ use etg_core::Inode;
 
 use super::naming::{Naming, Rank, rank_in, uncompressed};
 
+/// A file that has not been written to for this long may give its stream to another.
+pub const IDLE_MIN: Duration = Duration::from_secs(5);
+
 /// The files of a folder, each of which was looked at twice.
 ///
 /// A collector reports the lengths of the first look, and only if the second shows no reason to close an extent. Whoever

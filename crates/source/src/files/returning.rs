@@ -9,9 +9,8 @@ use etg_core::{KnownFile, Usage};
 use etg_span::Format;
 
 use super::content::{first_span, has_all};
-use super::listing::{Entry, Listing};
+use super::listing::{Entry, IDLE_MIN, Listing};
 use super::naming::is_compressed;
-use super::revising::IDLE_MIN;
 
 /// The map remembers so many files that have left the folder, and one more for each compressed file in it.
 const DEPARTED_MAX: usize = 1_024;

@@ -6,26 +6,23 @@
 //! else in any that is idle, so that streams stay few. The extent before is closed for that, at the end of a line or record. If its file
 //! grows later, as a renamed one may, the new bytes are an extent of their own. So closing never loses anything.
 
+mod in_lines;
+
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io;
-use std::time::Duration;
 
 use etg_core::{Extent, FileChain, FileId, FileMap, KnownFile, Sample, StreamPlan, Usage};
 use etg_span::Format;
 
-use super::content::{self, ends_whole, first_byte, has_all, has_line, head, padding};
+use super::content::{self, ends_whole, first_byte, has_all, head, padding};
 use super::copies::{CopyWatch, Likeness};
-use super::generations::Generations;
-use super::listing::{Entry, Listing, changing};
+use super::listing::{Entry, IDLE_MIN, Listing, changing};
 use super::locating::{Located, Locations};
-use super::naming::{Naming, Rank, in_transit, is_stream, rank_in, rotated_from};
+use super::naming::{Naming, Rank, is_stream, rank_in, rotated_from};
 use super::returning::{self, Return};
 use crate::source::Change;
 use crate::stream_file::tail;
-
-/// A file that has not been written to for this long may give its stream to another.
-pub const IDLE_MIN: Duration = Duration::from_secs(5);
 
 /// A file is sampled anew whenever it grows, until its first sample has so many bytes.
 const SAMPLE_BYTES_MIN: u64 = 128;
@@ -152,84 +149,19 @@ impl<'a> Revising<'a> {
         Some(&self.found.files.get(&self.map.streams[stream].open_extent()?.1)?.entry)
     }
 
-    /// Follows rotations under a reach in lines. It goes on after a forbidden change, so that `etg positions` still names all files.
-    pub fn follow_in_lines(&mut self) -> io::Result<Result<(), Change>> {
-        let mut changes = Vec::new();
-        for (id, Located { entry, .. }) in &self.found.files {
-            match self.map.files[id].usage {
-                Usage::ReadUntil(end) if entry.later_length > end => {
-                    changes.push(Change::GrownAfterRotation(entry.name.clone()));
-                }
-                Usage::Open if self.found.truncated.contains(id) => {
-                    changes.push(Change::CopiedAndTruncated(entry.name.clone()));
-                }
-                _ => {}
+    /// Fails if an open file was set aside, and a copy of it has taken its name, as with `sed -i.bak`. That is no rotation.
+    pub fn check_none_is_rewritten(&self) -> io::Result<Result<(), Change>> {
+        let first_span =
+            |it: &Entry| content::first_span(&it.open()?.0, 0..it.later_length, self.format);
+        for (stream, FileChain { name, .. }) in self.map.streams.iter().enumerate() {
+            let aside = self.open_entry(stream).filter(|it| rank_in(name, &it.name).is_none());
+            if let Some((aside, live)) = aside.zip(self.listing.entries.get(name))
+                && live.inode != aside.inode
+                && let Some(span) = first_span(live)?
+                && first_span(aside)? == Some(span)
+            {
+                return Ok(Err(Change::Rewritten(name.clone(), aside.name.clone())));
             }
-        }
-        // A writer may make its next file under a dated name, and only then turn the stream's link to that.
-        let live = self.map.streams.iter().filter_map(|it| self.listing.entries.get(&it.name));
-        let live = BTreeSet::from_iter(live.map(|it| it.inode));
-        self.found.files.retain(|id, it| {
-            self.map.files[id].usage != Usage::Ignored || !live.contains(&it.entry.inode)
-        });
-        let mut unknown = self.unknown_entries();
-        for stream in 0..self.map.streams.len() {
-            let name = self.map.streams[stream].name.clone();
-            let open = self.map.streams[stream].open_extent();
-            let Some(Located { entry: current, is_intact }) =
-                open.and_then(|it| self.found.files.get(&it.1)).cloned()
-            else {
-                // Reading the stream shows what has become of its file.
-                unknown.retain(|it| it.name != name);
-                continue;
-            };
-            if rank_in(&name, &current.name).is_none() && self.naming.matches(&current.name) {
-                changes.push(Change::NewFile(current.name));
-                continue;
-            }
-            // The stream `app_0.log` only looks like a rotation of `app.log`.
-            let own = Vec::from_iter(unknown.extract_if(.., |it| {
-                (rank_in(&name, &it.name).is_some() || in_transit(&it.name) == Some(&name))
-                    && (it.name == name || !is_stream(&self.map, &it.name))
-            }));
-            let known = self.found.files.values().map(|it| &it.entry).filter(|&it| *it != current);
-            let generations = Generations::new((&name, &current), self.listing, known, &own);
-            let mut rotations = self.listing.compressed_rotations(&name);
-            let unread = rotations.find(|&(rank, it)| generations.is_later_if_compressed(it, rank));
-            changes.extend(unread.map(|it| Change::CompressedUnread(it.1.name.clone())));
-            let (mut later, older): (Vec<_>, _) =
-                own.into_iter().partition(|it| generations.is_later(it));
-            generations.leave_out_copies(&mut later)?;
-            generations.sort(&mut later);
-            // Once an old file is in the map, neither its name nor its times can make it pass for a later one.
-            for entry in older {
-                if self.naming.matches(&entry.name) {
-                    unknown.push(entry);
-                } else if is_intact {
-                    self.ignore(entry, Usage::Ignored)?;
-                }
-            }
-            while let Some(&last) = later.last() {
-                let is_over = last.later_length > 0 && self.listing.is_done(&name);
-                if is_over || has_line(&last.open()?.0, last.later_length, self.format)? {
-                    break;
-                }
-                self.awaited.extend(later.pop().map(|it| it.name.clone()));
-            }
-            for entry in later {
-                self.close(stream, true)?;
-                self.append(stream, entry, None)?;
-            }
-        }
-        if let Some(change) = changes.into_iter().next() {
-            return Ok(Err(change));
-        }
-        unknown.retain(|it| self.naming.matches(&it.name));
-        if let Some(new) = unknown.iter().find(|it| it.later_length > 0) {
-            return Ok(Err(Change::NewFile(new.name.clone())));
-        }
-        for entry in unknown {
-            self.has_changed |= self.map.empty_names.insert(entry.name.clone());
         }
         Ok(Ok(()))
     }

@@ -275,10 +275,11 @@ impl Tracker {
         }
         if revises {
             next.note_known_files()?;
-            let followed = match is_timed {
+            let rewriting = next.check_none_is_rewritten()?;
+            let followed = rewriting.and(match is_timed {
                 true => next.follow_in_time(&mut self.copies).map(Ok)?,
                 false => next.follow_in_lines()?,
-            };
+            });
             if purpose != Purpose::Preview {
                 followed.map_err(SourceError::from)?;
             }
