@@ -18,6 +18,8 @@ This was a regression against 436a3c48, which learned no follow-ups.
 
 The waits are those for outages, for a full log, for senders that are stuck at a receiver, and for the trace's own routes. The sample therefore notes routes too (`assembler/src/table/lateness.rs`).
 
+**The same mistake elsewhere.** A span was taken to have entered at the cut that found it. A takeover leaves up to 2 s of the logical clock between two cuts, and is no outage. So a span that an SDK had kept for its usual 5 s seemed late. It now counts from the cut before.
+
 ## A follow-up that first comes late during a fault
 
 That delay is covered by the fault's wait, and would be learned only afterwards.
