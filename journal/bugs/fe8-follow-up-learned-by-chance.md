@@ -16,11 +16,12 @@ In two of those, 9 and 26 were marked `hold_expired`, and `etg show` said "It la
 **Cause.** Each service's failing server span has a signature of its own, which the sample hardly meets. In the output of the third run, 40 to 52% of those spans had a follow-up, and 8 to 21% of those without a prompt one got a late one.
 `planner/src/learning/history.rs` compared the first share with three quarters at every tally, from ten traces on, and one pass lasts for a day. One service had a run of 27 in 31.
 
-**Fix.** Failing traces make a follow-up usual only if its share is three standard deviations above three quarters. That takes 28 traces if all have it, and 170 if 85% do. A span that comes late is awaited from its eighth trace on as before, so mostly the mark comes later.
+**Fix.** Failing traces make a follow-up usual only if its share is three standard deviations above three quarters. That takes 28 traces if all have it, and 170 if 85% do. Until then, three quarters make it `Slow`, which waits and does not mark, and only while that share lasts.
+The first version did not wait then. An independent reading found that a rare span with a follow-up in 85% of its traces, and a late one in 3%, would never have been awaited.
 The sample soon has hundreds of traces, so its share need only be that far above a half, which ten in a row are. That bound was tried for failing traces first, on paper, and 27 in 31 pass it.
 
 `Slow` could not end while a late span came every ten minutes, since the prompt ones kept its share above a quarter. Tallies now count those apart, and it ends once under an eighth of the other traces get the span.
 
 **What remains.** Where a fifth of the traces gain by waiting, a quarter do now and then, and the others then wait for the hold without a mark. A stricter bound there would make more traces partial, which is worse than a wait.
 
-**Tests.** `no_follow_up_becomes_usual_by_chance` and the next in `etg-planner`. The waits show in those scenarios of `lab/checks/receivers/run`, with `PREVIOUS_ETG` set. A seed does not decide it.
+**Tests.** `no_follow_up_becomes_usual_by_chance` and the next two in `etg-planner`. The waits show in those scenarios of `lab/checks/receivers/run`, with `PREVIOUS_ETG` set. A seed does not decide it.

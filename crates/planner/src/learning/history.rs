@@ -117,7 +117,7 @@ impl History {
         if awaited.may_be_implied() {
             let elapsed_millis = now.since(self.seen_at);
             let is_awaited = matches!(self.verdict, Some(Verdict::Usual | Verdict::Slow));
-            self.failing.add((awaited, tally), is_awaited, now, elapsed_millis);
+            self.failing.add(tally, is_awaited, now, elapsed_millis);
             self.sampled.fade_over_time(elapsed_millis, RECENT_CALLS);
             self.sampled.add(tally.sampled);
         } else {
@@ -138,7 +138,7 @@ impl History {
         self.has_reply |= tally.has_reply;
         self.seen_at = now;
         if awaited.may_be_implied() {
-            self.sampled_streak.note(self.sampled.show_as_usual_in_sample(awaited), now);
+            self.sampled_streak.note(self.sampled, now);
             if self.usually_comes(awaited, now, wait_millis) {
                 self.usual_at = Some(now);
             }
@@ -189,6 +189,8 @@ impl History {
             self.sampled.often_have()
         } else if awaited == Awaited::Callee {
             self.failing.all.often_have()
+        } else if self.failing.mostly_have() {
+            true
         } else if self.verdict == Some(Verdict::Slow) {
             self.failing.all.often_have() && self.failing.all.still_gain_late()
         } else {

@@ -101,8 +101,8 @@ pub struct Streak {
 }
 
 impl Streak {
-    pub fn note(&mut self, is_usual: bool, now: LogicalTime) {
-        self.since = self.since.or(Some(now)).filter(|_| is_usual);
+    pub fn note(&mut self, traces: Recent, now: LogicalTime) {
+        self.since = self.since.or(Some(now)).filter(|_| traces.usually_have());
     }
 
     pub fn outlasts(self, millis: u64, now: LogicalTime) -> bool {
@@ -126,13 +126,7 @@ impl FailingTraces {
     }
 
     /// Takes in a `tally` that comes `elapsed_millis` after the last, at a time when the span `is_awaited` or not.
-    pub fn add(
-        &mut self,
-        (awaited, tally): (Awaited, Tally),
-        is_awaited: bool,
-        now: LogicalTime,
-        elapsed_millis: u64,
-    ) {
+    pub fn add(&mut self, tally: Tally, is_awaited: bool, now: LogicalTime, elapsed_millis: u64) {
         self.all.fade_over_time(elapsed_millis, RECENT);
         self.all.add(tally.released);
         let late = match is_awaited {
@@ -140,7 +134,7 @@ impl FailingTraces {
             false => tally.late_answers,
         };
         self.all.late = self.all.answered.min(self.all.late + u64::from(late) * ONE_TRACE);
-        self.streak.note(self.all.show_as_usual(awaited, 3), now);
+        self.streak.note(self.all, now);
         if is_awaited {
             self.prompt = Recent::default();
         } else {
@@ -152,6 +146,12 @@ impl FailingTraces {
 
     /// Whether three quarters of the traces have the span, given that one without it is released within `wait_millis`.
     pub fn usually_have(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
-        self.prompt.show_as_usual(awaited, 3) || self.streak.outlasts(wait_millis, now)
+        self.prompt.show_as_usual(awaited, 3)
+            || self.streak.outlasts(wait_millis, now) && self.all.show_as_usual(awaited, 3)
+    }
+
+    /// Whether three quarters have it just now. That may be chance, so it is a reason to wait, but not to mark, and does not last.
+    pub fn mostly_have(&self) -> bool {
+        self.prompt.usually_have() || self.all.usually_have()
     }
 }

@@ -150,6 +150,12 @@ impl Lessons {
         self.add(Tally { released, most, has_reply: true, ..Tally::default() })
     }
 
+    /// The same, if those answers were all prompt.
+    fn release_promptly(&mut self, traces: u32, answered: u32) -> Option<Verdict> {
+        let (released, most) = (Share { traces, answered }, (answered > 0).into());
+        self.add(Tally { released, most, prompt_answers: answered, ..Tally::default() })
+    }
+
     /// The verdict after late records have brought the spans of so many failing `traces`.
     fn answer_late(&mut self, traces: u32) -> Option<Verdict> {
         let mut tallies = Tallies::default();
@@ -341,12 +347,24 @@ fn no_follow_up_becomes_usual_by_chance() {
             let lot =
                 Signature::new(Awaited::Callee, [&number.to_le_bytes(), &trace.to_le_bytes()]);
             let has_child = lot < Signature::of_hash(Awaited::Callee, 1 << 61);
-            assert_eq!(work.release(1, has_child.into()), Some(Verdict::Answered(1)), "{number}");
+            assert_ne!(
+                work.release_promptly(1, has_child.into()),
+                Some(Verdict::Usual),
+                "{number}"
+            );
         }
+        assert_eq!(work.release_promptly(100, 50), Some(Verdict::Answered(1)), "{number}");
     }
     let mut always = Lessons::new(Awaited::FollowUp);
     always.come_late();
     assert_eq!(always.release(30, 30), Some(Verdict::Usual));
+}
+
+#[test]
+fn a_follow_up_that_most_failing_traces_have_is_awaited_before_it_is_surely_usual() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.come_late();
+    assert_eq!([9, 8].map(|it| work.release_promptly(10, it)), [Some(Verdict::Slow); 2]);
 }
 
 /// Four traces in ten have the follow-up. It is late for a while, and then in one trace of a hundred.
