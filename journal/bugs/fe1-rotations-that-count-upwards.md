@@ -26,6 +26,6 @@ A skipped file can rank above a later open one, and is then appended in the wron
 
 **Rejected.** Going by times alone: `zcat` and `cp` give an old file new ones. Going by the direction alone: it is unknown at the first rotation, and dates may begin with the day.
 
-**What remains.** An old file that is put back without its times passes for a later one, if that happens between two rotations of which no collector sees either.
+**What remains.** An old file that is put back without its times passes for a later one, if that happens after the open file's last line and before the live one is made, and no collector sees it beside the open file under its first name.
 
 **Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.

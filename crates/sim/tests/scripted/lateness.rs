@@ -71,6 +71,9 @@ fn nor_after_a_time_without_cuts() {
     assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 5.5)).check());
     let script = Script::receivers(3).fault_of_each(20.0..40.0, Crash, &[0, 1, 2].map(Collector));
     assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 5.5)).check());
+    let script = crate::hold::store().lookback_seconds(60.0);
+    let script = script.fault_of_each(20.0..40.0, Crash, &[0, 1, 2].map(Collector));
+    assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 1.0)).check());
 }
 
 #[test]

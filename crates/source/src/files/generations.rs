@@ -18,6 +18,8 @@ pub struct Generations<'a> {
     current: &'a Entry,
     /// The file that has the stream's name.
     live: Option<&'a Entry>,
+    /// No further live file will be made.
+    has_ended: bool,
     /// Whether newer files get higher numbers, if any file shows that.
     counts_up: Option<bool>,
 }
@@ -30,7 +32,8 @@ impl<'a> Generations<'a> {
         mut older: impl Iterator<Item = &'a Entry>,
         unknown: &[&Entry],
     ) -> Self {
-        let all = Self { stream, current, live: listing.entries.get(stream), counts_up: None };
+        let (live, has_ended) = (listing.entries.get(stream), listing.is_done(stream));
+        let all = Self { stream, current, live, has_ended, counts_up: None };
         let is_higher = |it: &Entry| match [it, current].map(|it| rank_in(stream, &it.name)) {
             [Some(Rank::Numbered(other)), Some(Rank::Numbered(own))] => Some(other.0 > own.0),
             _ => None,
@@ -54,11 +57,15 @@ impl<'a> Generations<'a> {
         entry.name == self.stream || self.is_timely(entry) || is_later_by_name
     }
 
-    /// Whether the compressed `entry`, whose name has this `rank`, comes after the open file. It may have the time of its compression.
+    /// Whether only the times of a live file, which is yet to be made, can tell if `entry` is later.
+    pub fn is_undecided(&self, entry: &Entry) -> bool {
+        self.live.is_none() && entry.modified >= self.current.modified && !self.is_later(entry)
+    }
+
+    /// Whether the compressed `entry`, whose name has this `rank`, comes after the open file. It may have the time of its compression,
+    /// so its times alone do not make it later.
     pub fn is_later_if_compressed(&self, entry: &Entry, rank: Rank) -> bool {
-        let is_name_known = self.counts_up.is_some() || matches!(rank, Rank::Dated(_));
         entry.modified >= self.current.modified && self.is_later_by_name(Some(rank))
-            || !is_name_known && entry.modified > self.current.modified && self.is_timely(entry)
     }
 
     /// Takes those out of the `later` files that only repeat one whose name is not rotated, as while that is copied to such a name.
@@ -93,7 +100,7 @@ impl<'a> Generations<'a> {
     fn is_timely(&self, entry: &Entry) -> bool {
         self.current.name != self.stream
             && entry.modified >= self.current.modified
-            && self.live.is_none_or(|live| began(entry) <= began(live))
+            && self.live.map_or(self.has_ended, |live| began(entry) <= began(live))
     }
 
     fn is_later_by_name(&self, rank: Option<Rank>) -> bool {

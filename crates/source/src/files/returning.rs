@@ -10,7 +10,7 @@ use etg_span::Format;
 
 use super::content::{first_span, has_all};
 use super::listing::{Entry, IDLE_MIN, Listing};
-use super::naming::is_compressed;
+use super::naming::{Rank, is_compressed};
 
 /// The map remembers so many files that have left the folder, and one more for each compressed file in it.
 const DEPARTED_MAX: usize = 1_024;
@@ -21,15 +21,15 @@ pub enum Return {
     Of(KnownFile),
     /// It has nothing beyond one that is still in the folder.
     SecondCopy,
-    /// It begins as one of them did, and is still being written.
+    /// It begins as one of them did, and is still being written or has a rotated name.
     Unfinished,
     /// It is a file of its own.
     None,
 }
 
-/// Compares `entry` with those of the `known` files that are closed. Each comes with its own entry, if it is in the folder.
+/// Compares `entry`, whose name has this `rank`, with those of the `known` files that are closed. Each comes with its own entry, if it is in the folder.
 pub fn judge<'a>(
-    entry: &Entry,
+    (entry, rank): (&Entry, Rank),
     format: Format,
     known: impl Iterator<Item = (&'a KnownFile, Option<&'a Entry>)>,
 ) -> io::Result<Return> {
@@ -47,7 +47,7 @@ pub fn judge<'a>(
             None => is_growing && has_all(&file, &known.samples[..1])?,
         };
         if is_alike && known.samples.iter().any(|it| it.bytes.end > entry.later_length) {
-            found = if is_growing { Return::Unfinished } else { found };
+            found = if is_growing || rank != Rank::Live { Return::Unfinished } else { found };
         } else if is_alike && own_span.is_some() && has_all(&file, &known.samples)? {
             return Ok(match present.is_some_and(|it| it.later_length >= entry.later_length) {
                 true => Return::SecondCopy,

@@ -231,7 +231,7 @@ impl<'a> Revising<'a> {
             let files = self.map.files.iter().map(|(id, file)| (file, located(id)));
             let files = files.filter(|it| it.1.is_none() || rank != Rank::Live);
             let departed = self.map.departed.iter().map(|it| (it, None));
-            match returning::judge(entry, self.format, files.chain(departed))? {
+            match returning::judge((entry, rank), self.format, files.chain(departed))? {
                 Return::None => {}
                 Return::Unfinished => self.awaited.push(entry.name.clone()),
                 Return::SecondCopy => self.ignore(entry, Usage::CopyOf(entry.later_length))?,
@@ -428,7 +428,12 @@ impl<'a> Revising<'a> {
 
     fn ignore(&mut self, entry: &Entry, usage: Usage) -> io::Result<()> {
         let id = self.add_file(entry);
-        self.ignore_rest_of(id, entry, usage)
+        self.file_mut(id).usage = usage;
+        match self.ignore_rest_of(id, entry, usage) {
+            // A file that is never read need not be readable. Its inode alone then tells it.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            sampled => sampled,
+        }
     }
 
     /// Samples the file `id` as it is now, and gives it a `usage` by which none of that is read.

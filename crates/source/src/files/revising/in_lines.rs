@@ -82,6 +82,10 @@ impl<'a> Revising<'a> {
         let mut rotations = self.listing.compressed_rotations(&name);
         let unread = rotations.find(|&(rank, it)| generations.is_later_if_compressed(it, rank));
         let change = unread.map(|it| Change::CompressedUnread(it.1.name.clone()));
+        if own.iter().any(|it| generations.is_undecided(it)) {
+            self.awaited.extend(own.iter().map(|it| it.name.clone()));
+            return Ok(change);
+        }
         let (mut later, older): (Vec<_>, _) =
             own.into_iter().partition(|it| generations.is_later(it));
         generations.leave_out_copies(&mut later)?;
