@@ -21,11 +21,14 @@ A skipped file can rank above a later open one, and is then appended in the wron
 **Fix.** Three things, in `source/src/files/generations.rs` and `follow_in_lines`.
 
 - A rotated file that is older than the open one goes into the map as soon as it is seen. So a file that is unknown at a rotation has turned up since the last look.
-- Such a file comes later if its times lie between those of the open file and the live one, and such files are read in the order of their births.
-- Otherwise, as for a file that was uncompressed by hand, names decide. Other files show in which direction the numbers count, and the numbers in a date are compared as numbers.
+- Such a file comes later if its name says so. Older files show in which direction the numbers count, and the numbers in a date are compared as numbers.
+- It also does if its times show that it was the live file: it was begun once the open one had been renamed, and was renamed itself after its last line. Later files are read in the order of their births.
+- If its name calls it older, and its times merely lie between those of the open file and the live one, the work halts.
+
+The first version took such a file for a later one. Independent readings found that it then read an old file in mid-stream, and that the fix for that skipped a compressed one in silence. So nothing is guessed any more.
 
 **Rejected.** Going by times alone: `zcat` and `cp` give an old file new ones. Going by the direction alone: it is unknown at the first rotation, and dates may begin with the day.
 
-**What remains.** An old file that is put back without its times passes for a later one, if that happens after the open file's last line and before the live one is made, and no collector sees it beside the open file under its first name.
+**What remains.** An old file that is copied and then renamed into the folder, after the open file's renaming and before the live one is made, has the very times of a later one, and is read.
 
 **Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.

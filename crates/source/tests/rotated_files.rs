@@ -249,28 +249,44 @@ async fn with_a_reach_in_lines_an_old_file_is_not_read_whatever_its_number_and_i
 #[tokio::test]
 async fn with_a_reach_in_lines_a_compressed_file_with_a_higher_number_is_not_skipped() {
     let site = Site::new(&["a.log"], false).await;
-    rotate(&site, &["a.log.0"]);
-    site.start().await.unwrap();
     rotate(&site, &["a.log.1", "a.log.2.gz"]);
     let outcome = site.start().await;
     assert!(matches!(&outcome, Err(SourceError::Changed(Change::CompressedUnread(_)))));
     site.rename("a.log.2.gz", "a.log.2");
-    assert_eq!(site.start().await.unwrap(), [["a.log.0", "a.log.1", "a.log.2", "a.log"]]);
+    assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log.2", "a.log"]]);
 }
 
 /// Each old file has the time at which it was written here, just before the open one is followed by the next.
 #[tokio::test]
 async fn with_a_reach_in_lines_an_old_file_with_a_new_time_is_no_later_one() {
+    let pause = || std::thread::sleep(Duration::from_millis(20));
+    for (old, is_after_the_renaming) in
+        [("a.log.2.gz", false), ("a.log.2", false), ("a.log.2", true), ("a.log.5", true)]
+    {
+        let site = Site::new(&["a.log"], false).await;
+        pause();
+        if is_after_the_renaming {
+            site.rename("a.log", "a.log.1");
+            site.write(old, &LINE.replace('a', "b"));
+            assert_eq!(site.start().await.unwrap(), [["a.log"]], "no file is appended");
+            site.write("a.log", &LINE.replace('a', "c"));
+        } else {
+            site.write(old, &LINE.replace('a', "b"));
+            rotate(&site, &["a.log.1"]);
+        }
+        assert_eq!(site.start().await, Err(Change::Unordered(old.into()).into()));
+        fs::remove_file(site.folder.path().join(old)).unwrap();
+        assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log"]]);
+    }
+
+    // An older compressed file shows in which direction the numbers count.
     let site = Site::new(&["a.log"], false).await;
-    std::thread::sleep(Duration::from_millis(20));
-    site.write("a.log.2.gz", "other bytes");
+    for name in ["a.log.3.gz", "a.log", "a.log.2.gz"] {
+        pause();
+        site.write(name, LINE);
+    }
     rotate(&site, &["a.log.1"]);
     assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log"]]);
-
-    let site = Site::new(&["a.log"], false).await;
-    site.rename("a.log", "a.log.1");
-    site.write("a.log.5", &LINE.replace('a', "b"));
-    assert_eq!(site.start().await.unwrap(), [["a.log.1"]]);
 }
 
 #[tokio::test]

@@ -170,7 +170,10 @@ impl History {
     fn usually_comes(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
         let is_usual_in_sample = match self.verdict {
             // The traces that a policy keeps are held like failing ones, and join the sample only as they are released.
-            Some(Verdict::Slow) => self.sampled_streak.outlasts(wait_millis, now),
+            Some(Verdict::Slow) => {
+                self.sampled_streak.outlasts(wait_millis, now)
+                    && self.sampled.show_as_usual_in_sample(awaited)
+            }
             _ => self.sampled.show_as_usual_in_sample(awaited),
         };
         // Failing traces overstate a follow-up, which may be the very span that has failed.

@@ -1,8 +1,9 @@
 //! With a reach in lines: tells which unknown files of a stream were written after its open one, and in which order.
 //!
 //! Names alone cannot. logrotate's `a.log.2` is older than `a.log.1`, and Log4j's is newer. Times alone cannot either, as a file that
-//! is uncompressed or restored gets new ones. But a rotated file was begun before the live one. So times count if they agree with that,
-//! and otherwise names do, in the direction that the other files show.
+//! is uncompressed or restored gets new ones. So a file comes later if its name says so, in the direction that older files show, or if
+//! its times show that it has had the stream's name after the open one. If its name calls it older and its times merely could be those of
+//! a later one, nothing proves its place, and the work halts.
 
 use std::cmp::Reverse;
 use std::io;
@@ -11,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use super::content::repeats;
 use super::listing::{Entry, Listing};
 use super::naming::{Rank, rank_in};
+use crate::source::Change;
 
 /// The files of one stream, as seen from its open one.
 pub struct Generations<'a> {
@@ -29,18 +31,24 @@ impl<'a> Generations<'a> {
     pub fn new(
         (stream, current): (&'a str, &'a Entry),
         listing: &'a Listing,
-        mut older: impl Iterator<Item = &'a Entry>,
+        older: impl Iterator<Item = &'a Entry>,
         unknown: &[&Entry],
     ) -> Self {
         let (live, has_ended) = (listing.entries.get(stream), listing.is_done(stream));
         let all = Self { stream, current, live, has_ended, counts_up: None };
-        let is_higher = |it: &Entry| match [it, current].map(|it| rank_in(stream, &it.name)) {
-            [Some(Rank::Numbered(other)), Some(Rank::Numbered(own))] => Some(other.0 > own.0),
+        let is_higher = |rank| match (rank, rank_in(stream, &current.name)) {
+            (Some(Rank::Numbered(other)), Some(Rank::Numbered(own))) => Some(other.0 > own.0),
             _ => None,
         };
-        let by_newer =
-            || unknown.iter().filter(|it| all.is_timely(it)).find_map(|it| is_higher(it));
-        let counts_up = older.find_map(is_higher).map(|it| !it).or_else(by_newer);
+        let compressed = listing.compressed_rotations(stream);
+        let compressed =
+            compressed.filter(|it| it.1.modified < current.modified).map(|it| Some(it.0));
+        let by_older =
+            older.map(|it| rank_in(stream, &it.name)).chain(compressed).find_map(is_higher);
+        let mut newer = unknown.iter().filter(|it| all.was_live(it));
+        let counts_up = by_older
+            .map(|it| !it)
+            .or_else(|| newer.find_map(|it| is_higher(rank_in(stream, &it.name))));
         Self { counts_up, ..all }
     }
 
@@ -50,11 +58,11 @@ impl<'a> Generations<'a> {
         let is_old = is_restored && entry.modified < self.current.modified;
         let is_later_by_name = match [entry, self.current].map(|it| rank_in(self.stream, &it.name))
         {
-            [None, _] => false,
+            [None, _] => self.is_timely(entry),
             [_, None] => entry.modified >= self.current.modified,
             [rank, _] => !is_old && self.is_later_by_name(rank),
         };
-        entry.name == self.stream || self.is_timely(entry) || is_later_by_name
+        entry.name == self.stream || self.was_live(entry) || is_later_by_name
     }
 
     /// Whether only the times of a live file, which is yet to be made, can tell if `entry` is later.
@@ -62,10 +70,21 @@ impl<'a> Generations<'a> {
         self.live.is_none() && entry.modified >= self.current.modified && !self.is_later(entry)
     }
 
-    /// Whether the compressed `entry`, whose name has this `rank`, comes after the open file. It may have the time of its compression,
-    /// so its times alone do not make it later.
-    pub fn is_later_if_compressed(&self, entry: &Entry, rank: Rank) -> bool {
-        entry.modified >= self.current.modified && self.is_later_by_name(Some(rank))
+    /// Whether `entry` is not known to be later, and yet has the times of a later file.
+    pub fn is_unordered(&self, entry: &Entry) -> bool {
+        !self.is_later(entry) && self.is_timely(entry)
+    }
+
+    /// Why the compressed `entry`, whose name has this `rank`, halts the work, if it does. It may have the time of its compression.
+    pub fn halt_for_compressed(&self, entry: &Entry, rank: Rank) -> Option<Change> {
+        let is_new = entry.modified >= self.current.modified;
+        if self.counts_up.is_none() && self.was_live(entry)
+            || is_new && self.is_later_by_name(Some(rank))
+        {
+            return Some(Change::CompressedUnread(entry.name.clone()));
+        }
+        let is_name_known = self.counts_up.is_some() || matches!(rank, Rank::Dated(_));
+        (!is_name_known && self.is_timely(entry)).then(|| Change::Unordered(entry.name.clone()))
     }
 
     /// Takes those out of the `later` files that only repeat one whose name is not rotated, as while that is copied to such a name.
@@ -101,6 +120,13 @@ impl<'a> Generations<'a> {
         self.current.name != self.stream
             && entry.modified >= self.current.modified
             && self.live.map_or(self.has_ended, |live| began(entry) <= began(live))
+    }
+
+    /// Whether it was begun once the open file had been renamed, and was renamed itself after its last line.
+    fn was_live(&self, entry: &Entry) -> bool {
+        self.is_timely(entry)
+            && began(entry) >= self.current.changed
+            && entry.changed > entry.modified
     }
 
     fn is_later_by_name(&self, rank: Option<Rank>) -> bool {

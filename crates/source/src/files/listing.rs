@@ -45,6 +45,8 @@ pub struct Entry {
     pub length: u64,
     pub later_length: u64,
     pub modified: SystemTime,
+    /// When its inode was last changed, as by a write or by renaming it.
+    pub changed: SystemTime,
 }
 
 /// The error for a folder that has changed while it was looked at. A further look may succeed.
@@ -99,9 +101,11 @@ impl Listing {
             };
             let (inode, length, modified) =
                 (inode_of(&metadata), metadata.len(), metadata.modified()?);
+            let changed = SystemTime::UNIX_EPOCH
+                + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
             entries.insert(
                 name.clone(),
-                Entry { name, path, inode, length, later_length: length, modified },
+                Entry { name, path, inode, length, later_length: length, modified, changed },
             );
         }
         let metadata = fs::metadata(folder)?;

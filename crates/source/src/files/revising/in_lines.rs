@@ -80,9 +80,10 @@ impl<'a> Revising<'a> {
         let known = self.found.files.values().map(|it| &it.entry).filter(|&it| it != current);
         let generations = Generations::new((&name, current), self.listing, known, &own);
         let mut rotations = self.listing.compressed_rotations(&name);
-        let unread = rotations.find(|&(rank, it)| generations.is_later_if_compressed(it, rank));
-        let change = unread.map(|it| Change::CompressedUnread(it.1.name.clone()));
-        if own.iter().any(|it| generations.is_undecided(it)) {
+        let change = rotations.find_map(|(rank, it)| generations.halt_for_compressed(it, rank));
+        let unordered = own.iter().find(|it| generations.is_unordered(it));
+        let change = change.or(unordered.map(|it| Change::Unordered(it.name.clone())));
+        if unordered.is_some() || own.iter().any(|it| generations.is_undecided(it)) {
             self.awaited.extend(own.iter().map(|it| it.name.clone()));
             return Ok(change);
         }
