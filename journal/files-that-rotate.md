@@ -80,6 +80,13 @@ A checksum for each line of the first 4 KiB would let the work go on from the cu
 
 The tests are `a_file_that_loses_only_its_end_…` and `an_old_file_that_is_uncompressed_…` in `program`, and those of a cut, a mirror and a slow copy in `rotated_files.rs`.
 
+## A false halt on a loaded machine
+
+The test with logrotate's `copytruncate` once added a third stream, and then halted for a file that was "truncated without a copy". So a copy had been taken for a new file. Reading the code found two races that do this, and it is not known which one it was.
+
+- The original was listed, and grew and was copied before the copy was listed. The copy then seemed too long to be one. Only the bytes decide now, which has a test.
+- The original was truncated after it was located, and before the copy was compared with it. A look that finds a new rotated file now checks the open ones again. This has no test.
+
 ## Cost
 
 `etg up` with 4 collectors read 3.2M lines in 16 files, five times with each development build in turn, on a busy machine. Less the CPU time of a run on nearly empty files, that took 0.69 s before and 0.66 s after with a reach in lines, and 1.32 and 1.34 s with `--follow` and a reach in time.

@@ -102,9 +102,10 @@ impl CopyWatch {
             // A file that was born in the same tick may be either. An empty one is then a file that was renamed before it had a line.
             let is_younger = births
                 .is_none_or(|(copy, original)| copy > original || copy == original && length > 0);
+            // The original may have been listed before it grew to the copy's length, so only its bytes can tell.
             original.inode != entry.inode
                 && is_younger
-                && original.later_length >= length.max(1)
+                && original.later_length.max(length) > 0
                 && (is_related(original) || is_fresh && length > 0)
         };
         for original in
@@ -122,5 +123,26 @@ impl CopyWatch {
             }
         }
         Ok(Likeness::None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::listing::{Listing, Scope};
+    use super::super::naming::Naming;
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_may_be_longer_than_its_original_was_when_that_was_listed() {
+        let folder = tempfile::tempdir().unwrap();
+        for name in ["a.log", "a.log.1"] {
+            std::fs::write(folder.path().join(name), "one\ntwo\n").unwrap();
+        }
+        let scope = Scope { naming: &Naming::default(), named: &[], inodes: None };
+        let entries = Listing::of(folder.path(), &scope).unwrap().entries;
+        let original = Entry { length: 4, later_length: 4, ..entries["a.log"].clone() };
+        let judged =
+            CopyWatch::default().judge(&entries["a.log.1"], Some("a.log"), false, &[&original]);
+        assert_eq!(judged.unwrap(), Likeness::FreshCopy);
     }
 }

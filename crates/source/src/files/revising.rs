@@ -218,8 +218,25 @@ impl<'a> Revising<'a> {
                 (Likeness::None, None) | (Likeness::Mirror, _) => {}
             }
         }
+        if newcomers.iter().any(|it| it.rank != Rank::Live) {
+            self.check_none_is_truncated()?;
+        }
         newcomers.sort_by(|a, b| (&a.family, a.rank).cmp(&(&b.family, b.rank)));
         newcomers.into_iter().chain(grown).try_for_each(|it| self.place(it))
+    }
+
+    /// Fails with [`changing`] if an open file was truncated since it was located. Its copy has then seemed to be a file of its own.
+    fn check_none_is_truncated(&self) -> io::Result<()> {
+        for (id, Located { entry, is_intact }) in &self.found.files {
+            let KnownFile { usage: Usage::Open, samples, .. } = &self.map.files[id] else {
+                continue;
+            };
+            let (file, length) = entry.open()?;
+            if *is_intact && (length < entry.later_length || !has_all(&file, samples)?) {
+                return Err(changing());
+            }
+        }
+        Ok(())
     }
 
     /// Takes the closed files that have come back into the map, and awaits those that may be on their way. A file with a rotated
