@@ -1,6 +1,6 @@
 # FE1. With a reach in lines, rotated files whose numbers count upwards are skipped
 
-**Status:** fixed
+**Status:** fixed, except for files that are put back with new times
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8. The release 436a3c48 follows no rotation.
 
@@ -25,10 +25,10 @@ A skipped file can rank above a later open one, and is then appended in the wron
 - It also does if its times show that it was the live file: it was begun once the open one had been renamed, and was renamed itself after its last line. Later files are read in the order of their births.
 - If its name calls it older, and its times merely lie between those of the open file and the live one, the work halts.
 
-The first version took such a file for a later one. Independent readings found that it then read an old file in mid-stream, and that the fix for that skipped a compressed one in silence. So nothing is guessed any more.
+The first version took such a file for a later one. Independent readings found that it then read an old file in mid-stream, and that the fix for that skipped a compressed one in silence. A further reading found two more skips after files were compressed or uncompressed with new times. So an open file that was made after the live one has no times, and while the direction is unknown, any newer file with a higher number halts the work.
 
 **Rejected.** Going by times alone: `zcat` and `cp` give an old file new ones. Going by the direction alone: it is unknown at the first rotation, and dates may begin with the day.
 
-**What remains.** An old file that is copied and then renamed into the folder, after the open file's renaming and before the live one is made, has the very times of a later one, and is read.
+**What remains.** An old file that is copied and then renamed into the folder, after the open file's renaming and before the live one is made, has the very times of a later one, and is read. If the open file is put back with new times, and no plain older file shows that the numbers count upwards, a later compressed one is skipped.
 
 **Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.

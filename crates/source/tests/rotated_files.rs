@@ -340,3 +340,32 @@ async fn a_file_that_is_rewritten_beside_its_backup_is_not_read_again() {
         assert_eq!(site.start().await.unwrap(), [["a.log"]]);
     }
 }
+
+/// Makes `to` of `from` with new times, as `zcat` and most programs that compress do.
+fn convert(site: &Site, from: &str, to: &str) {
+    std::thread::sleep(Duration::from_millis(20));
+    site.write(to, &fs::read_to_string(site.folder.path().join(from)).unwrap());
+    fs::remove_file(site.folder.path().join(from)).unwrap();
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_an_open_file_that_is_put_back_with_new_times_hides_no_later_one() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.3.gz", "a.log.2.gz", "a.log.1"]);
+    convert(&site, "a.log.3.gz", "a.log.3");
+    assert_eq!(site.start().await, Err(Change::CompressedUnread("a.log.2.gz".into()).into()));
+    convert(&site, "a.log.2.gz", "a.log.2");
+    assert_eq!(site.start().await.unwrap(), [["a.log.3", "a.log.2", "a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_a_higher_number_that_is_newer_than_the_live_file_is_not_skipped() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.1", "next"]);
+    for (from, to) in [("next", "a.log.2.gz"), ("a.log.2.gz", "a.log.2")] {
+        convert(&site, from, to);
+        assert_eq!(site.start().await, Err(Change::Unordered(to.into()).into()));
+    }
+    site.rename("a.log.1", "a.log.3");
+    assert_eq!(site.start().await.unwrap(), [["a.log.3", "a.log.2", "a.log"]]);
+}

@@ -18,6 +18,8 @@ use crate::source::Change;
 pub struct Generations<'a> {
     stream: &'a str,
     current: &'a Entry,
+    /// When that was last written to. A file that was made after the live one has been put back, and does not tell.
+    written_until: Option<SystemTime>,
     /// The file that has the stream's name.
     live: Option<&'a Entry>,
     /// No further live file will be made.
@@ -35,31 +37,35 @@ impl<'a> Generations<'a> {
         unknown: &[&Entry],
     ) -> Self {
         let (live, has_ended) = (listing.entries.get(stream), listing.is_done(stream));
-        let all = Self { stream, current, live, has_ended, counts_up: None };
-        let is_higher = |rank| match (rank, rank_in(stream, &current.name)) {
+        let written_until =
+            live.is_none_or(|it| began(current) <= began(it)).then_some(current.modified);
+        let all = Self { stream, current, written_until, live, has_ended, counts_up: None };
+        let is_higher = |rank: Option<Rank>| match (rank, rank_in(stream, &current.name)) {
             (Some(Rank::Numbered(other)), Some(Rank::Numbered(own))) => Some(other.0 > own.0),
             _ => None,
         };
-        let compressed = listing.compressed_rotations(stream);
-        let compressed =
-            compressed.filter(|it| it.1.modified < current.modified).map(|it| Some(it.0));
-        let by_older =
-            older.map(|it| rank_in(stream, &it.name)).chain(compressed).find_map(is_higher);
-        let mut newer = unknown.iter().filter(|it| all.was_live(it));
-        let counts_up = by_older
-            .map(|it| !it)
-            .or_else(|| newer.find_map(|it| is_higher(rank_in(stream, &it.name))));
+        let is_entry_higher = |it: &Entry| is_higher(rank_in(stream, &it.name));
+        // Times that were not kept can make a file seem old or new. So they only confirm the usual direction, unless the file was live.
+        let mut compressed = listing.compressed_rotations(stream);
+        let counts_down = compressed
+            .any(|(rank, it)| !all.is_new(it) && is_higher(Some(rank)) == Some(true))
+            || unknown.iter().any(|it| all.is_timely(it) && is_entry_higher(it) == Some(false));
+        let counts_up = (older.filter_map(is_entry_higher).next().map(|it| !it))
+            .or_else(|| {
+                unknown.iter().filter(|it| all.was_live(it)).find_map(|it| is_entry_higher(it))
+            })
+            .or(counts_down.then_some(false));
         Self { counts_up, ..all }
     }
 
     /// Whether `entry`, which has a name of the stream, comes after the open file.
     pub fn is_later(&self, entry: &Entry) -> bool {
         let is_restored = born(entry).is_some_and(|it| it > entry.modified);
-        let is_old = is_restored && entry.modified < self.current.modified;
+        let is_old = is_restored && !self.is_new(entry);
         let is_later_by_name = match [entry, self.current].map(|it| rank_in(self.stream, &it.name))
         {
             [None, _] => self.is_timely(entry),
-            [_, None] => entry.modified >= self.current.modified,
+            [_, None] => self.is_new(entry),
             [rank, _] => !is_old && self.is_later_by_name(rank),
         };
         entry.name == self.stream || self.was_live(entry) || is_later_by_name
@@ -67,24 +73,25 @@ impl<'a> Generations<'a> {
 
     /// Whether only the times of a live file, which is yet to be made, can tell if `entry` is later.
     pub fn is_undecided(&self, entry: &Entry) -> bool {
-        self.live.is_none() && entry.modified >= self.current.modified && !self.is_later(entry)
+        self.live.is_none() && !self.has_ended && self.is_new(entry) && !self.is_later(entry)
     }
 
     /// Whether `entry` is not known to be later, and yet has the times of a later file.
     pub fn is_unordered(&self, entry: &Entry) -> bool {
-        !self.is_later(entry) && self.is_timely(entry)
+        let may_be_later =
+            self.is_timely(entry) || self.may_count_up_to(entry, rank_in(self.stream, &entry.name));
+        may_be_later && !self.is_later(entry) && !self.is_undecided(entry)
     }
 
     /// Why the compressed `entry`, whose name has this `rank`, halts the work, if it does. It may have the time of its compression.
     pub fn halt_for_compressed(&self, entry: &Entry, rank: Rank) -> Option<Change> {
-        let is_new = entry.modified >= self.current.modified;
         if self.counts_up.is_none() && self.was_live(entry)
-            || is_new && self.is_later_by_name(Some(rank))
+            || self.is_new(entry) && self.is_later_by_name(Some(rank))
         {
             return Some(Change::CompressedUnread(entry.name.clone()));
         }
-        let is_name_known = self.counts_up.is_some() || matches!(rank, Rank::Dated(_));
-        (!is_name_known && self.is_timely(entry)).then(|| Change::Unordered(entry.name.clone()))
+        let may_be_later = self.written_until.is_some() && self.may_count_up_to(entry, Some(rank));
+        may_be_later.then(|| Change::Unordered(entry.name.clone()))
     }
 
     /// Takes those out of the `later` files that only repeat one whose name is not rotated, as while that is copied to such a name.
@@ -115,10 +122,25 @@ impl<'a> Generations<'a> {
         });
     }
 
+    /// Whether it may have been written to after the open file.
+    fn is_new(&self, entry: &Entry) -> bool {
+        self.written_until.is_none_or(|it| entry.modified >= it)
+    }
+
+    /// Whether `entry`, whose name has this `rank`, is later if the numbers count upwards, which no file rules out. The live file's times
+    /// do not, as a tool may compress a file after it has made that.
+    fn may_count_up_to(&self, entry: &Entry, rank: Option<Rank>) -> bool {
+        let ranks = [rank, rank_in(self.stream, &self.current.name)];
+        self.counts_up.is_none()
+            && self.is_new(entry)
+            && ranks.iter().all(|it| matches!(it, Some(Rank::Numbered(_))))
+    }
+
     /// Whether its times lie between those of the open file and of the live one.
     fn is_timely(&self, entry: &Entry) -> bool {
         self.current.name != self.stream
-            && entry.modified >= self.current.modified
+            && self.written_until.is_some()
+            && self.is_new(entry)
             && self.live.map_or(self.has_ended, |live| began(entry) <= began(live))
     }
 
