@@ -735,8 +735,8 @@ plant backlog-is-owned-at-once only_a_little_too_large \
 
 file=table/src/row.rs
 plant late-span-has-its-trace-searched a_leaked_trace_id \
-    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, has_missed_none)' \
-    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, false)'
+    'Self::late(id, Released::new(past, may_be_old), has_missed_none)' \
+    'Self::late(id, Released::new(past, may_be_old), false)'
 
 file=assembler/src/table/worker.rs
 plant table-is-rebuilt-for-each-window 'takes_100_ms a_burst_on_a_slow_bucket later_errors' \
@@ -1039,8 +1039,8 @@ plant delayed-span-does-not-renew watched_for_another_lookback '!released.past.i
 plant delayed-span-does-not-renew '' 'has_new_span && has_lookback' \
     'has_new_span && released.past.is_recent(plan)'
 plant delayed-span-searches-nothing does_not_hide_the_lookback \
-    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, has_missed_none)' \
-    'Self::late(id, Released { past, may_be_old, has_failed_again: false }, true)'
+    'Self::late(id, Released::new(past, may_be_old), has_missed_none)' \
+    'Self::late(id, Released::new(past, may_be_old), true)'
 plant watched-trace-is-never-renewed between_its_renewals 'table.watched.keeps_beyond(active_in, plan.time)' \
     'table.watched.keeps_beyond(active_in, LogicalTime(0))'
 file=planner/src/planning.rs
@@ -1082,7 +1082,7 @@ plant new-member-takes-the-lead the_machines_that_began \
     'team.rank(it.0.node) < rank' 'false'
 # Tenants.
 file=table/src/routing.rs plant late-records-have-no-tenant late_records_keep_the_tenant \
-    'notes.tenant.clone()' 'Tenant::default()'
+    'tenant.clone()' 'Tenant::default()'
 file=assembler/src/table/examining.rs plant failure-changes-the-tenant a_sampled_trace_keeps_its_tenant \
     'was_sampled && plan.version >= Version::V15' 'false'
 file=assembler/src/table/exporting.rs plant tenants-share-one-limit a_flood_in_one_tenant \
@@ -1114,3 +1114,29 @@ file=hold/src/decode.rs plant linking-groups-count-as-one a_second_group_that_on
     'trace == facts.trace_id' 'false'
 file=assembler/src/table/survey.rs plant only-the-furthest-clock-is-ahead a_second_clock_that_is_ahead \
     'self.is_as_old_by_its_own_clock()' 'false'
+
+# Keeping on request.
+file=leader/src/event_loop.rs plant a-new-leader-reads-no-requests a_request_waits_in_the_store \
+    'self.known_requests.announce(&mut planner, it)' 'drop(it)'
+file=leader/src/writing.rs plant the-last-plan-misses-a-request a_request_just_before_the_end \
+    'self.with_sequel_for_requests(plan).await?' 'plan'
+file=planner/src/keeping.rs
+plant a-request-loses-its-later-pieces traces_that_are_over_come_promptly \
+    'request.ids.drain(..request.ids.len().min(length - ids.len()))' '{ request.ids.truncate(length); request.ids.drain(..) }'
+plant the-last-links-are-not-followed the_producers_of_a_failing_consumer \
+    '(may_find_links || !self.requests.waiting.is_empty())' '!self.requests.waiting.is_empty()'
+file=table/src/records.rs
+plant a-request-awaits-no-span a_trace_is_kept_if_it_begins \
+    'self.requested_in() >= Some(plan.watched_from())' 'false'
+file=assembler/src/table/keeping.rs
+plant a-kept-trace-gets-no-row a_trace_that_is_asked_for_twice \
+    'whereabouts.and_then(|it| it.trigger(plan, id))' 'None'
+plant a-dropped-trace-is-not-resent an_error_trace_that_exporters_have_left_out \
+    '!past.is_exported() && whereabouts.is_some()' 'false'
+file=assembler/src/table/examining.rs
+plant a-kept-trace-is-never-old a_trace_whose_start_has_left \
+    'is_requested && kept.row.class() == Class::Sampled' 'false'
+plant a-request-lapses-at-a-failure no_policy_drops_a_kept_trace \
+    'if is_requested { TraceNotes::of_requested() } else { verdict }' 'verdict'
+file=assembler/src/table/links.rs plant all-links-are-followed no_more_than_128_links \
+    'linked.len() > KeepRequest::LINKS_MAX' 'false'

@@ -325,7 +325,9 @@ impl PlanLog {
         let plan_bytes = size_of::<Plan>()
             + size_of_val(&plan.streams[..])
             + size_of_val(&plan.part_summaries[..])
-            + plan.table.as_ref().map_or(0, |it| size_of_val(it.verdicts.as_slice()));
+            + plan.table.as_ref().map_or(0, |it| {
+                size_of_val(it.verdicts.as_slice()) + size_of_val(&it.keeping.ids[..])
+            });
         let outline_bytes = plan_bytes + blocks.capacity() * size_of::<BlockEntry>();
         let bytes = outline_bytes + groups.as_ref().map_or(error_bytes, ErrorGroups::largest_bytes);
         let is_giant = self.is_giant(bytes);

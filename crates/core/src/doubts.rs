@@ -104,6 +104,13 @@ impl Doubts {
         Self(self.0 | u32::from(applies) << doubt as u8)
     }
 
+    /// The same for a trace that is kept on request, where no late error is to blame for the spans that have left the lookback.
+    #[must_use]
+    pub fn without_an_error(self) -> Self {
+        let others = self.filter(|it| it != Doubt::DeliveredLate);
+        others.with(Doubt::BeganBeforeLookback, others != self)
+    }
+
     /// Those of the reasons that pass `keep`.
     #[must_use]
     pub fn filter(self, keep: impl Fn(Doubt) -> bool) -> Self {

@@ -54,6 +54,9 @@ pub struct TraceNotes {
     /// An exporter with a condition looks up what it has done there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub output_in: Option<WindowId>,
+    /// It is [kept on request](crate::Keeping), so no policy and no limit applies to it or to its late records.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_requested: bool,
 }
 
 /// What exporters do with a trace and its late records.
@@ -88,6 +91,11 @@ fn is_zero(number: &u64) -> bool {
 impl TraceNotes {
     /// How many spans [`Self::missing`] lists.
     pub const MISSING_MAX: usize = 8;
+
+    /// Those of a trace that is kept on request. Readers show that like the name of a policy.
+    pub fn of_requested() -> Self {
+        Self { kept_by: vec!["request".into()], is_requested: true, ..Self::default() }
+    }
 
     /// Whether there is nothing to say.
     pub fn is_empty(&self) -> bool {

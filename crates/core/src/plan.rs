@@ -181,8 +181,13 @@ impl Plan {
         self.faults.clone().unwrap_or_else(|| Faults::after(&self.outages))
     }
 
-    /// Whether every stream has ended, and no position is left for another window.
+    /// Whether no window follows.
     pub fn is_last(&self) -> bool {
+        self.owns_the_rest() && self.table.as_ref().is_none_or(|it| !it.keeping.has_sequel)
+    }
+
+    /// Whether every stream has ended, and no position is left for another window.
+    pub fn owns_the_rest(&self) -> bool {
         let is_done =
             |it: &StreamPlan| it.indexed.has_ended() && it.owned.end.0 == it.totals.positions;
         self.streams.iter().all(is_done)
@@ -200,9 +205,20 @@ impl Plan {
         })
     }
 
-    /// False only if neither this window nor an earlier one has had sampling policies.
+    /// False only if neither this window nor an earlier one has had sampling policies, or has kept a trace on request.
     pub fn may_sample(&self) -> bool {
-        self.settings.analysis.policies.is_some() || self.revision.has_removed_policies
+        self.settings.analysis.policies.is_some()
+            || self.revision.has_removed_policies
+            || self.last_request().is_some()
+    }
+
+    /// Whether a request to keep a trace is in force. One lasts for as long as its window is [watched](Self::watched_from).
+    pub fn has_requests(&self) -> bool {
+        self.last_request() >= Some(self.watched_from())
+    }
+
+    fn last_request(&self) -> Option<WindowId> {
+        self.table.as_ref()?.keeping.last_listed_in
     }
 
     /// The settings by whose policies it judges traces, in the order of [`Revision::policies_apply`].
@@ -428,6 +444,10 @@ pub struct OutputCounts {
     pub unexported_late_records: u64,
     /// The late records of those sampled traces.
     pub sampled_late_over_limit: u64,
+    /// The traces of either class that were output and not exported, and were then given to exporters on request.
+    pub resent_traces: u64,
+    /// The traces that are to be kept because error traces link to them. One may count several times.
+    pub linked_traces: u64,
 }
 crate::growable!(OutputCounts);
 
@@ -454,6 +474,8 @@ impl OutputCounts {
             sampled_late_over_limit: self
                 .sampled_late_over_limit
                 .saturating_add(more.sampled_late_over_limit),
+            resent_traces: self.resent_traces.saturating_add(more.resent_traces),
+            linked_traces: self.linked_traces.saturating_add(more.linked_traces),
             sampled_bytes: self.sampled_bytes.saturating_add(more.sampled_bytes),
             shed_traces: self.shed_traces.saturating_add(more.shed_traces),
             by_rule: self.by_rule.and(more.by_rule),
@@ -464,6 +486,7 @@ impl OutputCounts {
     /// Whether no trace and no late record of either class is counted.
     pub fn is_empty(&self) -> bool {
         [self.traces, self.late_records, self.sampled_traces, self.sampled_late_records] == [0; 4]
+            && self.resent_traces == 0
     }
 
     /// These counts, which were made under the `old` settings, as they stand under the `new` ones. The matches of rules and of
@@ -483,7 +506,9 @@ impl OutputCounts {
     pub fn exported(&self) -> (u64, u64) {
         let (sampled, sampled_late) = self.exported_sampled();
         (
-            self.traces.saturating_sub(self.dropped_traces + self.traces_over_limit) + sampled,
+            self.traces.saturating_sub(self.dropped_traces + self.traces_over_limit)
+                + sampled
+                + self.resent_traces,
             self.late_records.saturating_sub(self.unexported_late_records) + sampled_late,
         )
     }

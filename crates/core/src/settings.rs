@@ -120,6 +120,10 @@ pub struct Settings {
     /// turns it on. See `journal/sending-early.md`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub exports_early: bool,
+    /// The traces to which an error trace links are [kept](crate::Keeping) too. That shows the producers of a failing batch
+    /// consumer. It is off by default, as one failure can then export 129 traces past every limit: see `journal/keeping-by-id.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub follows_links: bool,
 }
 
 impl Settings {
@@ -135,6 +139,7 @@ impl Settings {
             analysis: Analysis::default(),
             tenant_attribute: None,
             exports_early: false,
+            follows_links: false,
         }
     }
 
@@ -143,6 +148,11 @@ impl Settings {
     pub fn reach_and_hold(&self) -> Option<(u64, &Hold)> {
         let reach = self.bounds.reach;
         reach.millis.filter(|_| reach.lines.is_none()).zip(self.hold.as_ref())
+    }
+
+    /// Whether traces can be [kept on request](crate::Keeping).
+    pub fn can_keep(&self) -> bool {
+        self.reach_and_hold().is_some() && self.bounds.lookback.is_some()
     }
 
     /// Which spans are errors.

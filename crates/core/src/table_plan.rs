@@ -6,7 +6,7 @@ use etg_stream::{LogicalTime, RealTime};
 use serde::{Deserialize, Serialize};
 
 use super::learned::{Answers, Verdicts};
-use crate::{Exposures, Horizon, LatestClock, Shedding, Wave, WindowId};
+use crate::{Exposures, Horizon, Keeping, LatestClock, Shedding, Wave, WindowId};
 
 /// The share of a [`Plan`](crate::Plan) that only the table of traces needs.
 ///
@@ -120,6 +120,9 @@ pub struct TablePlan {
     /// The senders for which only their own traces wait.
     #[serde(default, skip_serializing_if = "Exposures::is_empty")]
     pub exposures: Exposures,
+    /// The traces that are kept on request.
+    #[serde(default, skip_serializing_if = "Keeping::is_unused")]
+    pub keeping: Keeping,
 }
 
 impl TablePlan {

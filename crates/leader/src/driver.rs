@@ -64,6 +64,7 @@ pub struct Driver<'a> {
     pub settings_changed: Notify,
     /// The first window whose spans are not in the saved span metrics, unless spans are not being counted.
     pub counted_below: Mutex<Option<etg_core::WindowId>>,
+    pub known_requests: super::keeping::KnownRequests,
     pub malformed_reports: Throttle,
     pub ambiguous_reports: Throttle,
     pub late_reports: Throttle,
@@ -97,6 +98,7 @@ impl<'a> Driver<'a> {
             revision_in_doubt: Mutex::default(),
             settings_changed: Notify::new(),
             counted_below: Mutex::default(),
+            known_requests: Default::default(),
             malformed_reports: Throttle::new(100, Duration::from_secs(1)),
             ambiguous_reports: Throttle::new(100, Duration::from_secs(1)),
             late_reports: Throttle::new(3, Duration::from_secs(10)),

@@ -75,6 +75,7 @@ impl Driver<'_> {
 
         let mut tasks = FuturesUnordered::new();
         tasks.push(self.watch_settings().boxed());
+        tasks.push(self.watch_requests().boxed());
         tasks.push(self.watch_expiry().boxed());
         tasks.push(self.watch_log().boxed());
         tasks.push(self.count_spans().boxed());
@@ -183,8 +184,9 @@ impl Driver<'_> {
         let Assembler { store, manifest, plans, .. } = self.assembler;
         let next_window = latest.as_ref().map_or(WindowId(0), |(plan, _)| plan.window.next());
         let revision = latest.as_ref().map_or(0, |(plan, _)| plan.revision.number);
-        let (gaps, requested, (), ()) = futures::try_join!(
+        let (gaps, to_keep, requested, (), ()) = futures::try_join!(
             store.gaps(manifest),
+            self.new_requests(),
             Requested::read(store, revision, revision),
             store.check_unplanned(next_window),
             store.fetch_copy_for(next_window).map(Ok)
@@ -212,7 +214,11 @@ impl Driver<'_> {
         if let Some(event) = requested.map(|it| it.announce(&mut planner)) {
             planner.handle(Instant::now().into_std(), event);
         }
-        let Some((latest, _)) = latest else { return Ok(planner) };
+        let with_requests = |mut planner| {
+            to_keep.into_iter().for_each(|it| self.known_requests.announce(&mut planner, it));
+            Ok(planner)
+        };
+        let Some((latest, _)) = latest else { return with_requests(planner) };
         let (mut blocks, mut first_lost) = (plans.blocks(&latest), None);
         while let Some(listing) = blocks.next().await? {
             // The last stand-in of a run lists the blocks of all. The records of those windows are needed as long as they.
@@ -231,7 +237,7 @@ impl Driver<'_> {
         for plan in unfinished.into_iter().chain([latest.clone()]) {
             planner.adopt(plan, Instant::now().into_std());
         }
-        Ok(planner)
+        with_requests(planner)
     }
 
     /// The plan of the oldest finished window whose parts a takeover needs, or else of the newest, if the store has a table of traces.

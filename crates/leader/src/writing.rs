@@ -53,6 +53,7 @@ impl Driver<'_> {
             );
             return Ok(Some(Outcome::Overtaken));
         }
+        let plan = self.with_sequel_for_requests(plan).await?;
         let Assembler { store, manifest, .. } = self.assembler;
         let error_bytes = entries.iter().map(|it| it.indexed.errors.bytes()).sum();
         let secret =
@@ -158,6 +159,7 @@ impl Driver<'_> {
                 plan.settings.bounds.reach, plan.window
             );
         }
+        self.follow_links(&plan, &parts).await?;
         self.handle(Event::WindowFinished(plan.window, parts));
         Ok(None)
     }

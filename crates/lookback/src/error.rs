@@ -15,4 +15,7 @@ pub enum LookbackError {
     /// The streams have too much that no plan lists.
     #[error("the cluster is too far behind for a quick search; `etg show` reads all streams")]
     Behind,
+    /// The end of some stream could not be read.
+    #[error("the newest spans of some stream cannot be read")]
+    Unsearched,
 }

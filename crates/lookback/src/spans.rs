@@ -18,6 +18,12 @@ pub struct ReadSpan<'a> {
     pub bytes: &'a [u8],
 }
 
+/// All entries of `block` in order, each as its line and its number.
+pub(crate) fn entries_of(block: &CachedBlock) -> impl Iterator<Item = (u32, usize)> {
+    let of_line = |line| block.index.entries_in(&(line..line + 1)).map(move |it| (line, it));
+    (0..block.block.counts.positions as u32).flat_map(of_line)
+}
+
 /// Shows `visit` the spans among the `found` entries of `block`. Those are in order, each as its line and its number.
 pub(crate) async fn for_each_span(
     reader: &BlockReader,

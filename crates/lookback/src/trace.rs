@@ -82,11 +82,8 @@ impl Lookback {
     }
 
     async fn candidates(&self, key: TraceKey, latest: &Plan) -> Result<Candidates, StoreError> {
-        // The files of a checkpoint are deleted a few seconds after the next one is saved.
-        let (posted, saved_below) = match self.posted(key, latest).await {
-            Err(StoreError::Damaged { .. }) => self.posted(key, latest).await?,
-            posted => posted?,
-        };
+        let (posted, saved_below) = self.posted(&[key], latest).await?;
+        let posted = BTreeSet::from_iter(posted.into_iter().map(|it| it.0));
         let windows = BTreeSet::from_iter(posted.iter().map(|it| it.window()));
         let (mut blocks, mut listings) = (Vec::new(), self.listed(windows.into_iter()));
         while let Some((window, listed)) = listings.try_next().await? {
@@ -107,25 +104,6 @@ impl Lookback {
             blocks.extend(listed.into_iter().map(|it| (it, false)));
         }
         Ok(Candidates { blocks, has_unlisted, until: latest.indexed_until })
-    }
-
-    /// The blocks that have the trace with this `key` by the saved postings, and the first window that those lack.
-    async fn posted(
-        &self,
-        key: TraceKey,
-        latest: &Plan,
-    ) -> Result<(BTreeSet<BlockId>, WindowId), StoreError> {
-        let table = latest.table.as_ref().expect("the reach is in time");
-        for sharding in [Some(table.sharding), table.earlier_sharding].into_iter().flatten() {
-            let folder = self.store.table(sharding, key.shard(sharding.count));
-            let checkpoint = folder.newest().await?;
-            if checkpoint.below > WindowId(0) {
-                let mut blocks = folder.posted_blocks(&checkpoint, key).await?;
-                blocks.retain(|it| it.window() < checkpoint.below);
-                return Ok((blocks, checkpoint.below));
-            }
-        }
-        Ok(Default::default())
     }
 }
 

@@ -8,7 +8,7 @@ use etg_span::TraceKey;
 use etg_stream::LogicalTime;
 use futures::TryStreamExt;
 
-use crate::spans::for_each_span;
+use crate::spans::{entries_of, for_each_span};
 use crate::{Lookback, LookbackError, ReadSpan};
 
 /// However busy the streams are, a stretch lasts so many reaches. The first and the last have only parts of traces.
@@ -68,10 +68,9 @@ impl Lookback {
     ) -> Result<bool, LookbackError> {
         let read = async {
             let block = self.reader.index_again(block.indexed.block).await?;
-            let of_line =
-                |line| block.index.entries_in(&(line..line + 1)).map(move |it| (line, it));
-            let entries = (0..block.block.counts.positions as u32).flat_map(of_line);
-            let found = Vec::from_iter(entries.filter(|it| is_wanted(block.index.entry(it.1).key)));
+            let found = Vec::from_iter(
+                entries_of(&block).filter(|it| is_wanted(block.index.entry(it.1).key)),
+            );
             for_each_span(&self.reader, &block, &found, visit).await
         };
         match read.await {

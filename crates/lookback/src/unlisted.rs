@@ -1,9 +1,10 @@
 //! Searches the ends of the streams, which no plan lists yet. They grow for as long as the cluster is down.
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use etg_core::{Block, IndexRequest, Plan};
-use etg_source::{NewBlock, SourceError, Stop};
+use etg_source::{CachedBlock, NewBlock, SourceError, Stop};
 use etg_span::Rules;
 use etg_stream::{Interval, StreamId};
 use futures::future::join_all;
@@ -13,6 +14,44 @@ use crate::{Gathering, Lookback, LookbackError};
 /// Their indexes take about 250 MB.
 const SPANS_MAX: u64 = 16 << 20;
 
+/// The blocks that no plan lists, in no order.
+pub(crate) struct Unlisted<'a> {
+    lookback: &'a Lookback,
+    rules: Rules,
+    intervals: Vec<Interval>,
+    indexed: Vec<Arc<CachedBlock>>,
+    spans: u64,
+    /// False if some stream could not be searched.
+    pub has_all: bool,
+}
+
+impl Unlisted<'_> {
+    pub async fn next(&mut self) -> Result<Option<Arc<CachedBlock>>, LookbackError> {
+        while self.indexed.is_empty() && !self.intervals.is_empty() {
+            if self.spans > SPANS_MAX {
+                return Err(LookbackError::Behind);
+            }
+            let batch = self
+                .intervals
+                .split_off(self.intervals.len().saturating_sub(Lookback::BLOCKS_AT_ONCE));
+            let blocks =
+                join_all(batch.iter().map(|it| self.lookback.first_block(*it, &self.rules))).await;
+            for (interval, block) in batch.into_iter().zip(blocks) {
+                let Ok(NewBlock { cached, stop, .. }) = block else {
+                    self.has_all = false;
+                    continue;
+                };
+                self.spans += cached.block.counts.spans;
+                self.intervals.extend(
+                    (stop == Stop::Full).then_some(Interval { from: cached.block.end, ..interval }),
+                );
+                self.indexed.insert(0, cached.into());
+            }
+        }
+        Ok(self.indexed.pop())
+    }
+}
+
 impl Lookback {
     /// Adds what lies beyond the `latest` plan to `gathering`. Returns false if some stream could not be searched.
     pub(crate) async fn gather_unlisted(
@@ -20,28 +59,20 @@ impl Lookback {
         latest: &Plan,
         gathering: &mut Gathering<'_>,
     ) -> Result<bool, LookbackError> {
-        let (mut intervals, mut has_all) =
-            self.unlisted(latest).await.map_err(LookbackError::Source)?;
-        let (rules, mut spans) = (Rules::new(&latest.settings.error_rules), 0);
-        while !intervals.is_empty() && !gathering.is_too_large() {
-            if spans > SPANS_MAX {
-                return Err(LookbackError::Behind);
-            }
-            let batch = intervals.split_off(intervals.len().saturating_sub(Self::BLOCKS_AT_ONCE));
-            let blocks = join_all(batch.iter().map(|it| self.first_block(*it, &rules))).await;
-            for (interval, block) in batch.into_iter().zip(blocks) {
-                let Ok(NewBlock { cached, stop, .. }) = block else {
-                    has_all = false;
-                    continue;
-                };
-                gathering.add(&cached).await.map_err(LookbackError::Source)?;
-                spans += cached.block.counts.spans;
-                intervals.extend(
-                    (stop == Stop::Full).then_some(Interval { from: cached.block.end, ..interval }),
-                );
-            }
+        let mut unlisted = self.open_unlisted(latest).await?;
+        while !gathering.is_too_large()
+            && let Some(block) = unlisted.next().await?
+        {
+            gathering.add(&block).await.map_err(LookbackError::Source)?;
         }
-        Ok(has_all)
+        Ok(unlisted.has_all)
+    }
+
+    /// A reader of the blocks beyond the `latest` plan.
+    pub(crate) async fn open_unlisted(&self, latest: &Plan) -> Result<Unlisted<'_>, LookbackError> {
+        let (intervals, has_all) = self.unlisted(latest).await.map_err(LookbackError::Source)?;
+        let rules = Rules::new(&latest.settings.error_rules);
+        Ok(Unlisted { lookback: self, rules, intervals, indexed: Vec::new(), spans: 0, has_all })
     }
 
     /// What each stream has beyond the `latest` plan, and whether that is known of all.

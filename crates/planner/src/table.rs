@@ -67,6 +67,7 @@ impl Planner {
         self.is_held_trace_due()
             || (has_ended || self.must_examine_all()) && self.needs().is_some()
             || is_unsaved
+            || self.is_piece_due()
             || self.has_new_cut() && self.log_progress().is_tight()
     }
 
@@ -128,6 +129,7 @@ impl Planner {
         let admits = self.admits(windows, end, has_parts);
         let errors_due = windows.earliest_error_due(admits.start);
         let errors_sent = self.cuts.outages.stranded_since(errors_due, self.reach_millis());
+        let errors_sent = errors_sent.min(self.requests.oldest_came_at());
         // A write-off keeps postings for longer, so that a trace which lacks a span is marked. It keeps no blocks.
         let looks_back_from =
             self.cuts.outages.first_sent(errors_sent).minus(searched).max(last.looks_back_from);
@@ -189,6 +191,7 @@ impl Planner {
             is_catching_up: self.is_plan_full() || self.was_plan_full,
             finished: self.table,
             exposures: self.exposures().0,
+            keeping: Default::default(),
         };
         (table, reads_from.max(self.stored.as_ref().map(|it| it.reads_from).unwrap_or_default()))
     }

@@ -5,6 +5,7 @@ import { caption, contrast, fetchHealthy } from './beside.js';
 import { empty, fill, h } from './dom.js';
 import { count, date, duration, plural } from './format.js';
 import { describeEvidence, describeSpan } from './inspector.js';
+import { keepButton } from './keep.js';
 import { createWaterfall } from './waterfall.js';
 
 const FIRST_PAUSE_MS = 4000;
@@ -138,7 +139,7 @@ export function createTrace({ extras, onSpan } = {}) {
         '.line',
         h('h2.cut', h('b', spans[0].service), ' ', spans[0].operation),
         badges(trace, toggleEvidence),
-        h('.tools', extras ?? finder, beside, download, trace.format === 'lines' && !isRecent() && file('lines', '↓ Lines')),
+        h('.tools', extras ?? finder, beside, keepButton(trace, failure), download, trace.format === 'lines' && !isRecent() && file('lines', '↓ Lines')),
       ),
       h(
         '.facts',
@@ -154,7 +155,7 @@ export function createTrace({ extras, onSpan } = {}) {
       origin.is_error &&
         h('p.callout.state.began.bad', h('b', origin.service), ' ', origin.operation, origin.message && `: ${origin.message}`),
       isRecent() && h('p.callout.state.info', fateOfRecent(trace), ' It was read from the streams, which have it only for the lookback.'),
-      isRecent() && failure,
+      failure,
       typeof healthy === 'string' && h('p.callout.state.info', withCode(healthy)),
       trace.isGone && h('p.callout.state.warn', 'This trace has expired, and is no longer in the store.'),
       trace.completeness.is_noteworthy &&

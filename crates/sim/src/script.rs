@@ -242,6 +242,12 @@ impl Script {
         })
     }
 
+    /// Somebody runs `etg keep` for the traces that were added at these places. Give the requests in the order of time.
+    pub fn keep(mut self, at: f64, traces: impl IntoIterator<Item = usize>) -> Self {
+        self.layout.keeps.push((seconds(at), traces.into_iter().collect()));
+        self
+    }
+
     /// So many nodes of each role.
     pub fn nodes(self, collectors: usize, assemblers: usize) -> Self {
         self.layout(|layout| {

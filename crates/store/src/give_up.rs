@@ -22,8 +22,8 @@ use crate::content::Content;
 use crate::envelope::{Envelope, attachment_frame};
 use crate::names::part_name;
 use crate::part::{
-    FOR_TABLE, HELD, Header, Loss, PageHeader, RECORDS, SAMPLED, SAMPLED_RECORDS, SHARED, get_page,
-    page_name, table_page,
+    FOR_TABLE, HELD, Header, Loss, PageHeader, RECORDS, RESENT, SAMPLED, SAMPLED_RECORDS, SHARED,
+    get_page, page_name, table_page,
 };
 use crate::records::encode;
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
@@ -105,7 +105,9 @@ impl Store {
         let has_records = has_header
             && has_pages(RECORDS..HELD + 1).await?
             && (has_sampled_expired || has_pages(SAMPLED_RECORDS..SAMPLED.end).await?);
+        let has_resent = has_shared && has_pages(RESENT).await?;
         let mut loss = header.loss;
+        loss.sampled_traces |= !has_resent && drop_resent(&mut header);
         if content.is_none() {
             loss.traces = summary.is_none_or(|it| it.output.traces + it.output.late_records > 0);
             header = Header { counts: of_sampled(header.counts), doubts: Vec::new(), ..header };
@@ -365,6 +367,7 @@ fn of_sampled(counts: OutputCounts) -> OutputCounts {
         sampled_late_records: counts.sampled_late_records,
         sampled_over_limit: counts.sampled_over_limit,
         sampled_late_over_limit: counts.sampled_late_over_limit,
+        resent_traces: counts.resent_traces,
         ..OutputCounts::default()
     }
 }
@@ -375,4 +378,10 @@ fn intact<T>(read: Result<T, StoreError>) -> Result<Option<T>, StoreError> {
         Err(StoreError::Damaged { .. }) => Ok(None),
         read => read.map(Some),
     }
+}
+
+/// Takes the traces that were resent for exporters out of `header`. Returns whether it had any.
+fn drop_resent(header: &mut Header) -> bool {
+    header.pages[RESENT].fill(Vec::new());
+    std::mem::take(&mut header.counts.resent_traces) > 0
 }

@@ -435,6 +435,7 @@ impl LostRun {
             let from = earlier.map_or(window, |it| it.admits.end.min(window));
             let until = if is_last { table.admits.start.clamp(from, window.next()) } else { from };
             (table.admits, table.compares, table.earlier_sharding) = (from..until, None, None);
+            (table.keeping.ids, table.keeping.has_sequel) = (Vec::new(), true);
             if let Some(pending) = pending.filter(|_| is_last) {
                 let admitted_until = earlier.map_or(WindowId(0), |it| it.admits.end);
                 table.admits = admitted_until.max(pending.from).min(window)..window.next();

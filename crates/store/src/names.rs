@@ -9,6 +9,7 @@ use crate::Disk;
 pub(crate) const MANIFEST: &str = "manifest";
 pub(crate) const INDEX: &str = "index";
 pub(crate) const FILES: &str = "files";
+pub(crate) const KEEP: &str = "keep";
 pub(crate) const GAPS: &str = "gaps";
 /// The folder of the spare copies.
 pub const SPARES: &str = "spares";
@@ -21,8 +22,9 @@ pub(crate) const METRICS: &str = "metrics";
 pub(crate) const LOW_WATERMARKS: &str = "low-watermarks";
 pub(crate) const SAMPLED_LOW_WATERMARKS: &str = "sampled-low-watermarks";
 /// Everything at the top of a store, apart from its log of requests. The crate's introduction describes each.
-pub(crate) const OWN_NAMES: [&str; 23] = [
+pub(crate) const OWN_NAMES: [&str; 24] = [
     MANIFEST,
+    KEEP,
     INDEX,
     LOW_WATERMARKS,
     SAMPLED_LOW_WATERMARKS,

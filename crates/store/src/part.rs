@@ -5,8 +5,9 @@
 //! trace. For span lines, that is exactly what is stored, and what `etg cat --format lines` prints. OTLP items are
 //! stored in a [compact](crate::compact) form, whose shared contexts are a fourth section. Two further sections
 //! are for the table of traces: its records, and a second copy of the held traces while the log of requests is short.
-//! Their pages have names of their own, since retention keeps them for longer than the part. The last three sections have
+//! Their pages have names of their own, since retention keeps them for longer than the part. The next three sections have
 //! the late records, the traces and the table's records of the class sampled, which has [its own retention](crate::sampled_retention).
+//! The last two are only for exporters.
 //!
 //! Sections are split into pages at item boundaries. The last page of traces is in the part's own
 //! object. Every other page is a separate object, which the part's header lists and which is written
@@ -62,6 +63,11 @@ pub enum Section {
     SampledLate = 6,
     /// The traces without an error that a sampling policy keeps.
     Sampled,
+    /// Error traces that an earlier window has output and exporters have left out, and that are now [kept on request](etg_core::Keeping).
+    /// They are not part of the output.
+    Resent = 9,
+    /// As [`Self::Resent`], of sampled traces.
+    SampledResent,
 }
 
 impl Section {
@@ -70,9 +76,14 @@ impl Section {
         matches!(self, Self::Late | Self::SampledLate)
     }
 
+    /// Whether it is only for exporters.
+    pub fn is_resent(self) -> bool {
+        matches!(self, Self::Resent | Self::SampledResent)
+    }
+
     /// Whether it has sampled traces, or late records of those.
     pub fn is_sampled(self) -> bool {
-        matches!(self, Self::Sampled | Self::SampledLate)
+        matches!(self, Self::Sampled | Self::SampledLate | Self::SampledResent)
     }
 }
 
@@ -178,22 +189,27 @@ pub(crate) const SAMPLED_RECORDS: usize = 8;
 /// The sections that are for the table of traces.
 pub(crate) const FOR_TABLE: [usize; 3] = [RECORDS, HELD, SAMPLED_RECORDS];
 /// What comes before the checksum in the names of each section's pages.
-const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "s", "s", "t"];
-/// The places of the sections of the class sampled, which are the last.
-pub(crate) const SAMPLED: Range<usize> = Section::SampledLate as usize..SECTIONS;
-pub(crate) const SECTIONS: usize = 9;
+const PREFIXES: [&str; SECTIONS] = ["", "", "", "", "r", "h", "s", "s", "t", "", ""];
+/// The places of the sections of the class sampled, and of those for exporters alone.
+pub(crate) const SAMPLED: Range<usize> = Section::SampledLate as usize..RESENT.start;
+pub(crate) const RESENT: Range<usize> = Section::Resent as usize..SECTIONS;
+pub(crate) const SECTIONS: usize = 11;
+/// A header lists the first so many sections, and no more than it needs.
+const SECTIONS_LISTED: [usize; 3] = [SAMPLED.start, RESENT.start, SECTIONS];
 
-// A header lists the sections of sampled traces only if it has any.
 serde_with::serde_conv!(
     PageLists,
     [Vec<u64>; SECTIONS],
     |lists: &[Vec<u64>; SECTIONS]| {
-        lists[..if lists[SAMPLED].iter().all(Vec::is_empty) { SAMPLED.start } else { SECTIONS }]
-            .to_vec()
+        let is_enough = |&count: &usize| lists[count..].iter().all(Vec::is_empty);
+        lists[..SECTIONS_LISTED.into_iter().find(is_enough).unwrap_or(SECTIONS)].to_vec()
     },
     |mut lists: Vec<Vec<u64>>| {
-        lists.resize(if lists.len() == SAMPLED.start { SECTIONS } else { lists.len() }, Vec::new());
-        <[Vec<u64>; SECTIONS]>::try_from(lists).map_err(|_| "a part has six or nine sections")
+        if SECTIONS_LISTED.contains(&lists.len()) {
+            lists.resize(SECTIONS, Vec::new());
+        }
+        <[Vec<u64>; SECTIONS]>::try_from(lists)
+            .map_err(|_| "a part has six, nine or eleven sections")
     }
 );
 
@@ -313,9 +329,15 @@ pub enum Sections {
     BothClasses,
     /// The late records of both.
     LateOfBothClasses,
-    /// The traces of both classes and their late records, with the error traces of a part first.
+    /// For exporters: the traces of both classes and their late records, with the error traces of a part first, and the resent ones last.
     Output,
-    /// All sections.
+    /// The same without the class sampled.
+    ErrorOutput,
+    /// As [`Self::Output`], with the snapshots after the error traces.
+    OutputWithArriving,
+    /// As [`Self::ErrorOutput`], with the same.
+    ErrorOutputWithArriving,
+    /// All sections but those for exporters alone.
     Everything,
 }
 
@@ -412,7 +434,7 @@ impl PartReader {
                 let Some(page) = page else {
                     pages.retain(|&(section, ..)| !SAMPLED.contains(&(section as usize)));
                     has_sampled_expired = true;
-                    break 'sections;
+                    continue 'sections;
                 };
                 let name = page_name(plan.window, shard, section as usize, page.checksum());
                 bytes += page.bytes().len();
@@ -455,7 +477,9 @@ impl PartReader {
         let part = Self::open(store, plan, shard, Sections::Everything).await?;
         let header = part.as_ref().and_then(|part| part.own_object.header::<Header>());
         let header = header.unwrap_or_default();
-        for (name, checksum) in header.pages_in([RECORDS, HELD], plan.window, shard) {
+        for (name, checksum) in
+            header.pages_in([RECORDS, HELD].into_iter().chain(RESENT), plan.window, shard)
+        {
             get_page(store, &name, checksum).await?;
         }
         for (name, checksum) in header.pages_in([SAMPLED_RECORDS], plan.window, shard) {
@@ -585,9 +609,27 @@ impl Sections {
             Self::AllSampled => &[Section::SampledLate, Section::Sampled],
             Self::BothClasses => &[Section::Traces, Section::Sampled],
             Self::LateOfBothClasses => &[Section::Late, Section::SampledLate],
-            Self::Output => {
-                &[Section::Late, Section::Traces, Section::SampledLate, Section::Sampled]
+            Self::Output => &[
+                Section::Late,
+                Section::Traces,
+                Section::SampledLate,
+                Section::Sampled,
+                Section::Resent,
+                Section::SampledResent,
+            ],
+            Self::OutputWithArriving => &[
+                Section::Late,
+                Section::Traces,
+                Section::Arriving,
+                Section::SampledLate,
+                Section::Sampled,
+                Section::Resent,
+                Section::SampledResent,
+            ],
+            Self::ErrorOutputWithArriving => {
+                &[Section::Late, Section::Traces, Section::Arriving, Section::Resent]
             }
+            Self::ErrorOutput => &[Section::Late, Section::Traces, Section::Resent],
             Self::Everything => &[
                 Section::Late,
                 Section::Traces,

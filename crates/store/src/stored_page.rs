@@ -24,6 +24,8 @@ impl Section {
             Self::Late | Self::Traces | Self::Arriving => 0,
             Self::SampledLate => 1_000_000_000_000,
             Self::Sampled => 2_000_000_000_000,
+            Self::Resent => 3_000_000_000_000,
+            Self::SampledResent => 4_000_000_000_000,
         }
     }
 }

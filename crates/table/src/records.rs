@@ -217,6 +217,8 @@ enum Event {
     Routed(Routing),
     /// Its snapshot in this window is an early piece. Since version 15.
     SentEarly(Pieces),
+    /// The plan has listed it as one to [keep](etg_core::Keeping). Since version 15.
+    Requested,
 }
 
 /// Which rate limits have left a trace out.
@@ -274,6 +276,11 @@ impl Record {
     /// The `lacks` of a released trace have gained answers, to which later ones must be added.
     pub fn answered(id: TraceId, window: WindowId, lacks: Vec<Lack>) -> Self {
         Self::new(id, window, Event::Answered { lacks })
+    }
+
+    /// The trace is to be kept, whether or not any span of it has come. This goes among the records of sampled traces.
+    pub fn requested(id: TraceId, window: WindowId) -> Self {
+        Self::new(id, window, Event::Requested)
     }
 
     /// No policy has kept the trace.
@@ -412,6 +419,8 @@ pub struct Rarities {
     pub weighed: Option<(WindowId, Vec<u8>)>,
     /// Its early pieces, unless it is released.
     pub pieces: Option<Box<Pieces>>,
+    /// The last window that has [requested](Record::requested) it.
+    pub requested_in: Option<WindowId>,
 }
 
 impl Rarities {
@@ -427,6 +436,21 @@ impl Past {
         let lacks = self.lacks.iter().map(|it| size_of_val(it) + size_of_val(&it.groups[..]));
         lacks.chain(self.rarities.as_deref().map(Rarities::boxed_bytes)).sum::<usize>()
             + self.routing.tenant.heap_bytes()
+    }
+
+    /// The last window that has [requested](Record::requested) it.
+    pub fn requested_in(&self) -> Option<WindowId> {
+        self.rarities.as_ref()?.requested_in
+    }
+
+    /// Whether exporters send it.
+    pub fn is_exported(&self) -> bool {
+        matches!(self.export, Export::Sent(_))
+    }
+
+    /// Whether it is not released, and a request to keep it is in force in the window of `plan`.
+    pub fn is_awaited(&self, plan: &Plan) -> bool {
+        self.active_in.is_none() && self.requested_in() >= Some(plan.watched_from())
     }
 
     /// Whether late spans of it are output. Without a lookback they are only near a further error.
@@ -478,6 +502,10 @@ impl Past {
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
             Event::Routed(routing) => self.routing.add(routing),
+            Event::Requested => {
+                let last = &mut self.rarities.get_or_insert_default().requested_in;
+                *last = (*last).max(window);
+            }
             Event::Dropped | Event::Vetoed => self.dropped_in = self.dropped_in.max(window),
             Event::Undecided => {
                 self.dropped_in = self.dropped_in.max(window);
@@ -492,6 +520,9 @@ impl Past {
                 piece.join(&mut self.rarities.get_or_insert_default().pieces)
             }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
+        }
+        if self.routing.is_requested && !self.is_exported() {
+            self.export = Export::default();
         }
     }
 }

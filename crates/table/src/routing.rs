@@ -1,6 +1,7 @@
 //! What the table remembers of a released trace, so that its later spans go where the trace went.
 
-use etg_core::{Export, Tenant, TraceNotes, WindowId};
+use etg_core::{Doubts, Export, Tenant, TraceNotes, WindowId};
+use etg_stream::LogicalTime;
 use serde::{Deserialize, Serialize};
 
 /// The notes of a trace that its late records repeat. Each release or renewal [records](crate::Record::routed) them anew.
@@ -14,12 +15,26 @@ pub struct Routing {
     pub output_in: Option<WindowId>,
     /// The trace is sampled, and the limit on exports has left out a late record of it. If it fails, all its spans are sent again.
     pub has_unsent_spans: bool,
+    /// As [`TraceNotes::is_requested`].
+    pub is_requested: bool,
+    /// Set if exporters have left the trace itself out.
+    pub unsent: Option<Unsent>,
+}
+
+/// What it takes to mark a trace that exporters have left out, if it is pulled again for them on request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsent {
+    /// The marks with which it was output.
+    pub doubts: Doubts,
+    /// It has no span in a block that had entered before this time.
+    pub began_at: LogicalTime,
 }
 
 impl Routing {
     /// That of a trace which is released with these `notes`.
     pub fn of_release(notes: &TraceNotes) -> Self {
-        Self { tenant: notes.tenant.clone(), exported_in: notes.exported_in, ..Self::default() }
+        let TraceNotes { ref tenant, exported_in, is_requested, .. } = *notes;
+        Self { tenant: tenant.clone(), exported_in, is_requested, ..Self::default() }
     }
 
     /// The same after a `window` that has output a late record, if there was one.
@@ -34,6 +49,8 @@ impl Routing {
         self.exported_in = self.exported_in.max(other.exported_in);
         self.output_in = self.output_in.max(other.output_in);
         self.has_unsent_spans |= other.has_unsent_spans;
+        self.is_requested |= other.is_requested;
+        self.unsent = self.unsent.or(other.unsent);
     }
 
     /// The notes of a late record with which exporters do this.

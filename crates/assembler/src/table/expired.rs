@@ -14,7 +14,7 @@ use etg_core::{Plan, TablePlan, WindowId};
 use etg_store::StoreError;
 use etg_table::{ExpiredSpans, IndexKind};
 
-use super::examining::Due;
+use super::examining::{Due, Request};
 use super::listing::blocks_of;
 use super::reader::{SpanReader, Stored};
 use super::rows::Kept;
@@ -37,7 +37,7 @@ impl Table<'_> {
             || self.guesses.is_some();
         self.is_degraded |= !are_all_known;
         let mut keys = BTreeSet::from([batch[0].key]);
-        for &Due { key, id, .. } in &batch[1..] {
+        for &Due { key, id, request, .. } in &batch[1..] {
             let check = |kept: &mut Kept| match kept.row.as_pending() {
                 Some(pending) => {
                     let millis = self.origins[&pending.origin].0.forgotten_until_millis;
@@ -47,7 +47,7 @@ impl Table<'_> {
                 None => Ok(false),
             };
             let is_old = self.rows.with(key, id, check).map_err(SpillError::from)?.transpose()?;
-            keys.extend((is_old == Some(true)).then_some(key));
+            keys.extend((is_old == Some(true) || request == Request::Keep).then_some(key));
         }
         let mut lacking = BTreeSet::new();
         let take = |key, value: &[u8], windows: &Range<WindowId>| {

@@ -166,7 +166,9 @@ impl Table<'_> {
             let later =
                 lists.iter().filter(|it| Some(it.0.window()) > past.dropped_in && has(&it.1, key));
             let later = later.map(|it| it.0);
-            if past.undecided_in.is_some() && past.undecided_in == past.dropped_in {
+            if past.undecided_in.is_some() && past.undecided_in == past.dropped_in
+                || past.is_awaited(plan)
+            {
                 grown.extend(later.map(|block| (id, block)));
             } else if let Some(it) = past
                 .rarities

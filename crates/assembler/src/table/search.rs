@@ -458,7 +458,7 @@ impl<'a> Table<'a> {
     }
 
     /// The entries of `blocks` in their plans, without their errors. Those of lost plans have none, unless they were indexed again.
-    async fn describe(
+    pub(super) async fn describe(
         &mut self,
         plan: &Plan,
         blocks: &BTreeSet<BlockId>,

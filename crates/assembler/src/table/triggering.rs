@@ -134,8 +134,11 @@ impl RowMaker<'_, '_> {
     }
 }
 
-/// Whether any further span of a dropped trace is a trigger in the window of `plan`.
+/// Whether any further span of a dropped trace is a trigger in the window of `plan`, or any span of one that is to be kept.
 fn judges_again(plan: &Plan) -> Result<bool, DecodeError> {
+    if plan.has_requests() {
+        return Ok(true);
+    }
     let applies = plan.may_sample() && plan.settings.bounds.lookback.is_some();
     Ok(applies
         && (!plan.revision.replaced.is_empty()
@@ -183,6 +186,7 @@ impl<'a> Table<'a> {
         if judges_again(plan)? {
             self.make_late_rows(plan, (owned, sieve), Sought::Dropped).await?;
         }
+        Box::pin(self.add_requests(plan, part)).await?;
         self.find_shed_rows(plan, owned).await?;
         self.record_triggers(plan, part).await
     }
@@ -200,6 +204,7 @@ impl<'a> Table<'a> {
             return Ok(());
         }
         self.make_late_rows(plan, (new, sieve), Sought::Dropped).await?;
+        Box::pin(self.add_requests_of_backlog(plan)).await?;
         self.record_triggers(plan, part).await
     }
 
@@ -454,7 +459,9 @@ impl<'a> Table<'a> {
             let Some((trigger, origin)) = found.filter(|_| last.replace(id) != Some(id)) else {
                 continue;
             };
-            let is_shed = trigger.is_some() && !table_of(plan).shedding.keeps(key);
+            let is_shed = trigger.is_some()
+                && !table_of(plan).shedding.keeps(key)
+                && !self.requested_among(plan, [key].into_iter()).await?.contains(&id);
             let (kind, additions) =
                 &mut recorded[if trigger.is_some() { usize::from(is_shed) } else { 2 }];
             let encoded = additions.push(key, |value| match trigger {

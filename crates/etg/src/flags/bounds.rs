@@ -66,6 +66,11 @@ pub struct BoundsFlags {
     /// each tenant. An empty key means no tenants [default for a new store of OTLP: deployment.environment.name]
     #[arg(long, value_name = "KEY")]
     tenant_attribute: Option<String>,
+    /// Also keep the traces to which an error trace links, such as the producers of a failing batch consumer: for one hop,
+    /// and up to 128 of them. `--follow-links=false` stops that
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true)]
+    #[arg(default_missing_value = "true", hide_possible_values = true)]
+    follow_links: Option<bool>,
     /// Also count spans with such a tag as errors, as in 'http.response.status_code>=500'. May be repeated
     #[arg(long = "error-rule", value_name = "RULE")]
     error_rules: Vec<Rule>,
@@ -94,6 +99,7 @@ impl BoundsFlags {
         let tenant_attribute = self.tenant_attribute.as_deref().map(str::trim);
         let tenant_attribute = tenant_attribute.map(|key| Some(key).filter(|it| !it.is_empty()));
         values.set_if_given(Setting::TenantAttribute, tenant_attribute);
+        values.set_if_given(Setting::FollowLinks, self.follow_links);
         Ok(values)
     }
 }
@@ -108,6 +114,7 @@ pub fn values_of(settings: &Settings) -> Result<Values> {
         senders,
         analysis,
         tenant_attribute,
+        follows_links,
         exports_early: _,
     } = settings;
     let mut values = Values::default();
@@ -121,6 +128,7 @@ pub fn values_of(settings: &Settings) -> Result<Values> {
     span_metrics::split(analysis.span_metrics.as_ref(), &mut values);
     values.set(Setting::ExportLimit, analysis.export_limit);
     values.set(Setting::TenantAttribute, tenant_attribute);
+    values.set(Setting::FollowLinks, follows_links);
     Ok(values)
 }
 
@@ -179,6 +187,11 @@ pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settin
         tenant_attribute.is_none() || input != Format::Lines,
         "--tenant-attribute needs OTLP, as lines have no resources"
     );
+    let follows_links: bool = values.read(Setting::FollowLinks)?;
+    ensure!(
+        !follows_links || input != Format::Lines && lookback.is_some(),
+        "--follow-links needs OTLP, a reach in time and a lookback"
+    );
     // A store may have its policies in another order than joining would give them.
     let policies = match policies::SETTINGS.iter().all(|&it| values.get(it) == before.get(it)) {
         true => current.analysis.policies.clone(),
@@ -190,6 +203,7 @@ pub fn apply(given: &Values, current: &Settings, input: Format) -> Result<Settin
         analysis: Analysis { policies, span_metrics, export_limit },
         tenant_attribute,
         exports_early: current.exports_early,
+        follows_links,
         ..Settings::new(Bounds { reach, lookback }, values.read(Setting::ErrorRule)?)
     })
 }
@@ -210,7 +224,8 @@ pub fn all_flags(settings: &Settings) -> String {
     let analysis = analysis_flags(&settings.analysis).into_iter().map(|flag| format!(" {flag}"));
     let is_unusual = settings.tenant_attribute.as_ref().is_some_and(|it| it != TENANT_ATTRIBUTE);
     let tenants = is_unusual.then(|| tenant_flag(settings));
-    flags(settings) + &rules.chain(analysis).chain(tenants).collect::<String>()
+    let links = settings.follows_links.then(|| " --follow-links".into());
+    flags(settings) + &rules.chain(analysis).chain(links).chain(tenants).collect::<String>()
 }
 
 /// As [`all_flags`], and with the tenant attribute whenever that differs from the one of the `other` settings.

@@ -12,7 +12,7 @@ mod senders;
 mod span_metrics;
 mod store;
 mod streams;
-mod time;
+pub mod time;
 pub mod tls;
 mod values;
 

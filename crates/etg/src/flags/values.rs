@@ -32,6 +32,7 @@ pub enum Setting {
     SpanMetricsSeries,
     ExportLimit,
     TenantAttribute,
+    FollowLinks,
 }
 
 impl Setting {

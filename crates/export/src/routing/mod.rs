@@ -77,10 +77,10 @@ impl Selection {
     /// The sections that must be read, `with_pieces` or not. Error traces may continue sampled ones.
     pub(crate) fn sections(&self, with_pieces: bool) -> Sections {
         match (self.classes, with_pieces) {
-            (Classes::Error, false) => Sections::All,
-            (Classes::Error, true) => Sections::WithArriving,
+            (Classes::Error, false) => Sections::ErrorOutput,
+            (Classes::Error, true) => Sections::ErrorOutputWithArriving,
             (_, false) => Sections::Output,
-            (_, true) => Sections::Everything,
+            (_, true) => Sections::OutputWithArriving,
         }
     }
 
@@ -96,9 +96,9 @@ impl Selection {
         let has_had_sampled = has_sampled && notes.exported_in >= Some(sampled_from) && was_chosen;
         let is_sent = match section {
             Section::Traces | Section::Arriving if has_had_sampled => return Course::Continued,
-            Section::Traces | Section::Arriving => has_errors && is_met,
+            Section::Traces | Section::Arriving | Section::Resent => has_errors && is_met,
             Section::Late => has_errors && was_chosen || has_had_sampled,
-            Section::Sampled => has_sampled && is_met,
+            Section::Sampled | Section::SampledResent => has_sampled && is_met,
             Section::SampledLate => has_sampled && was_chosen,
         };
         if is_sent { Course::Sent } else { Course::LeftOut }

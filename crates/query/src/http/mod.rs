@@ -2,6 +2,7 @@
 
 mod download;
 mod guard;
+mod keep;
 mod listen;
 mod metrics;
 mod outlet;
@@ -14,7 +15,7 @@ use std::sync::Arc;
 
 use axum::http::header;
 use axum::response::Html;
-use axum::routing::get;
+use axum::routing::{get, put};
 use axum::{Router, middleware};
 
 use self::guard::Guard;
@@ -57,6 +58,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
         "beside.js": SCRIPT,
         "traces.js": SCRIPT,
         "trace.js": SCRIPT,
+        "keep.js": SCRIPT,
         "waterfall.js": SCRIPT,
         "inspector.js": SCRIPT,
         "cluster.js": SCRIPT,
@@ -97,6 +99,7 @@ fn router(app: Arc<App>, guard: Guard) -> Router {
     router
         .route("/api/etg/status", get(page::status))
         .route("/api/etg/cluster", get(page::cluster))
+        .route("/api/etg/keep/{id}", put(keep::keep))
         .merge(from_index)
         .layer(middleware::from_fn_with_state(guard, guard::check))
         // Outside the guard, as a probe has no token.

@@ -7,6 +7,7 @@ mod cost;
 mod early;
 mod held;
 mod held_output;
+mod keeping;
 mod labels;
 mod lessons;
 mod received;

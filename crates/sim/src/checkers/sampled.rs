@@ -103,8 +103,10 @@ fn spans_were_sent_and_come_once(evidence: &Evidence) -> Result<(), String> {
 fn a_trace_names_its_policies(evidence: &Evidence) -> Result<(), String> {
     evidence.sampled.iter().filter(|it| !it.0.is_late).try_for_each(|(read, id, spans)| {
         let named = ["slow", "share"].map(|name| read.kept_by.iter().any(|it| it == name));
-        let is_right =
-            !read.kept_by.is_empty() && named == [evidence.is_slow(spans), evidence.is_drawn(*id)];
+        let is_requested = evidence.scenario.layout.may_keep() && read.kept_by == ["request"];
+        let is_right = is_requested
+            || !read.kept_by.is_empty()
+                && named == [evidence.is_slow(spans), evidence.is_drawn(*id)];
         ensure(is_right, || format!("{id:x} is kept by {:?}", read.kept_by))
     })
 }
@@ -120,7 +122,13 @@ fn a_late_record_is_exported_as_its_trace_is(evidence: &Evidence) -> Result<(), 
     let mut traces = BTreeMap::new();
     evidence.record.exports.iter().try_for_each(|read| {
         let before = traces.insert((read.id, read.is_sampled), read.export);
-        let is_alike = !read.is_late || before.is_none_or(|it| it == read.export);
+        let is_resent = evidence.record.offered.iter().any(|it| {
+            it.section.is_resent()
+                && it.trace as u128 + 1 == read.id.value()
+                && it.window < read.window
+        });
+        let expected = if is_resent { Some(Export::default()) } else { before };
+        let is_alike = !read.is_late || expected.is_none_or(|it| it == read.export);
         ensure(is_alike, || format!("{read:?} follows {before:?}"))
     })
 }

@@ -43,7 +43,13 @@ fn a_tenant_is_that_of_the_first_error(record: &Record) -> Result<(), String> {
 fn a_late_record_names_an_output(record: &Record) -> Result<(), String> {
     let (mut outputs, mut traces) = (BTreeSet::new(), BTreeSet::<&TraceId>::new());
     for read in &record.routed {
-        let is_named = read.output_in.is_some_and(|window| outputs.contains(&(&read.id, window)));
+        let is_resent = |window| {
+            let mut resent = record.offered.iter().filter(|it| it.section.is_resent());
+            resent.any(|it| it.window == window && it.trace as u128 + 1 == read.id.value())
+        };
+        let is_named = read
+            .output_in
+            .is_some_and(|window| outputs.contains(&(&read.id, window)) || is_resent(window));
         let must_be_named = read.is_late && traces.contains(&read.id);
         ensure(is_named || !must_be_named, || format!("{read:?}"))?;
         outputs.insert((&read.id, read.window));

@@ -30,6 +30,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         cost::check(scenario, record),
         super::sampled::check(scenario, record),
         super::early::check(scenario, record),
+        super::keeping::check(scenario, record),
         super::tenants::check(scenario, record),
         super::span_metrics::check(scenario, record),
     ])

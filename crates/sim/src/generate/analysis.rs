@@ -40,6 +40,8 @@ pub fn apply(seed: u64, scenario: &mut Scenario) {
         );
         let limited = "{name: limited, type: rate_limiting, rate_limiting: {spans_per_second: 5}}";
         let has_limit = seed.is_multiple_of(5) && scenario.world.bounds.reach.millis.is_some();
+        // The checkers of policies do not allow for the late records that a limit leaves out.
+        scenario.layout.analysis.export_limit = None;
         scenario.layout.analysis.policies =
             Some(stored_policies(&[&slow[..], &share, limited][..2 + usize::from(has_limit)]));
     }

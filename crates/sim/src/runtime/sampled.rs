@@ -10,7 +10,7 @@ use crate::record::{Exported, Sampled};
 pub fn note(sim: &Sim, output: &Output, page: &[u8]) -> bool {
     let layout = &sim.scenario.layout;
     let mut analyses = [&layout.analysis].into_iter().chain(&layout.later_analysis);
-    if analyses.all(|it| it.policies.is_none() && it.export_limit.is_none()) {
+    if analyses.all(|it| it.policies.is_none() && it.export_limit.is_none()) && !layout.may_keep() {
         return false;
     }
     let (read_at, record) = (sim.now(), &mut sim.state().record);

@@ -276,6 +276,7 @@ impl<'a> Indexer<'a> {
         let kind = match section {
             Section::Late | Section::SampledLate => Kind::Late,
             Section::Arriving => Kind::Arriving,
+            Section::Resent | Section::SampledResent => unreachable!("only exporters read these"),
             Section::Traces | Section::Sampled => Kind::Trace,
         };
         let mut workload = Workload::new(self.common, gathered);

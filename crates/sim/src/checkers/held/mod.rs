@@ -86,6 +86,9 @@ fn output_is_counted(evidence: &Evidence) -> Result<(), String> {
     let read = OutputCounts {
         // The reader does not see what these count.
         sampled_bytes: evidence.record.counts.sampled_bytes,
+        resent_traces: evidence.record.offered.iter().filter(|it| it.section.is_resent()).count()
+            as u64,
+        linked_traces: evidence.record.counts.linked_traces,
         shed_traces: evidence.record.counts.shed_traces,
         by_rule: evidence.record.counts.by_rule,
         by_policy: evidence.record.counts.by_policy,

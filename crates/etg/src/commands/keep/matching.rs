@@ -1,0 +1,102 @@
+//! Finds the recent traces that have a span which meets a condition. It reads the streams itself, so that the cluster is spared.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Result, ensure};
+use etg_core::{BlockEntry, KeepRequest};
+use etg_lookback::{Keepable, Lookback, ReadSpan};
+use etg_policy::SpanCondition;
+use etg_span::{Format, TraceId};
+use etg_store::Manifest;
+use etg_synopsis::SpanScanner;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::flags::time::format_millis;
+
+/// Reading so many takes about a minute, in which the oldest may leave the lookback.
+const READ_SPANS_MAX: u64 = 200_000_000;
+
+/// Distinct IDs in the order in which they were found. It stops growing just beyond the limit of a request.
+#[derive(Default)]
+struct Found {
+    ids: Vec<TraceId>,
+    seen: HashSet<TraceId>,
+}
+
+impl Found {
+    fn add(&mut self, id: TraceId) {
+        if self.ids.len() <= KeepRequest::TRACES_MAX && self.seen.insert(id) {
+            self.ids.push(id);
+        }
+    }
+
+    /// Adds the trace of each span that it is shown and that meets the `condition`.
+    fn visitor<'a>(
+        &'a mut self,
+        condition: &'a SpanCondition,
+        format: Format,
+    ) -> impl FnMut(ReadSpan) + Send + 'a {
+        let mut scanner = SpanScanner::new(condition.policies(), format);
+        move |span| {
+            if span.has_new_context && condition.policies().reads_context() {
+                scanner.enter(span.context);
+            }
+            let matching = scanner.span(span.bytes).filter(|it| condition.is_met(&it.1));
+            matching.and_then(|it| TraceId::of_otlp(it.0)).into_iter().for_each(|id| self.add(id));
+        }
+    }
+
+    fn check_limit(&self) -> Result<()> {
+        const MAX: usize = KeepRequest::TRACES_MAX;
+        ensure!(
+            self.ids.len() <= MAX,
+            "over {MAX} traces match, and one request keeps at most so many; give a narrower --where or a shorter --since"
+        );
+        Ok(())
+    }
+}
+
+/// The traces of which a span has entered within the time `since` that meets the `condition`. The oldest come first, as they are the
+/// next to leave the lookback.
+pub async fn find(
+    lookback: Arc<Lookback>,
+    manifest: &Manifest,
+    condition: SpanCondition,
+    since: Duration,
+) -> Result<Vec<TraceId>> {
+    let keepable = Keepable::now(lookback.clone(), manifest).await?;
+    let length = format_millis(keepable.length().as_millis() as u64);
+    ensure!(since <= keepable.length(), "--since is longer than the store's lookback of {length}");
+    let blocks =
+        keepable.blocks(since, SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64).await?;
+    let spans: u64 = blocks.iter().map(|it| it.indexed.block.counts.spans).sum();
+    ensure!(
+        spans <= READ_SPANS_MAX,
+        "that time has {spans} spans, and at most {READ_SPANS_MAX} are searched; give a shorter --since"
+    );
+    let (format, condition) = (manifest.input, Arc::new(condition));
+    let search = |block: BlockEntry| {
+        let (lookback, condition) = (lookback.clone(), condition.clone());
+        tokio::spawn(async move {
+            let mut found = Found::default();
+            let is_there =
+                lookback.visit(&block, |_| true, found.visitor(&condition, format)).await?;
+            ensure!(
+                is_there,
+                "the streams no longer have all of that time; give a shorter --since"
+            );
+            Ok(found.ids)
+        })
+    };
+    let (mut found, mut searches) =
+        (Found::default(), stream::iter(blocks).map(search).buffered(Lookback::BLOCKS_AT_ONCE));
+    while let Some(ids) = searches.try_next().await? {
+        ids?.into_iter().for_each(|id| found.add(id));
+        found.check_limit()?;
+    }
+    keepable.visit_unlisted(found.visitor(&condition, format)).await?;
+    found.check_limit()?;
+    Ok(found.ids)
+}
