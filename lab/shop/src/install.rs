@@ -17,9 +17,9 @@ macro_rules! sources {
 const NODE_SOURCES: [(&str, &str); 5] =
     sources!("node": "bank.js", "gateway.js", "instrumentation.js", "record.js", "shipping.js");
 const NODE_LOCK: [(&str, &str); 2] = sources!("node": "package.json", "package-lock.json");
-const PYTHON_SOURCES: [(&str, &str); 7] = sources!(
-    "python": "checkout.py", "database.py", "inventory.py", "jobs.py", "payments.py", "record.py",
-    "replica.py"
+const PYTHON_SOURCES: [(&str, &str); 8] = sources!(
+    "python": "batches.py", "checkout.py", "database.py", "inventory.py", "jobs.py", "payments.py",
+    "record.py", "replica.py"
 );
 const PYTHON_LOCK: &str = include_str!("../services/python/requirements.txt");
 

@@ -7,6 +7,7 @@ mod failing;
 mod forwarding;
 mod kafka;
 mod kafka_topics;
+mod keeping;
 mod otlp;
 mod pipeline;
 mod proxy;

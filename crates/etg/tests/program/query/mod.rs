@@ -13,6 +13,7 @@ mod held;
 mod incidents;
 mod index;
 mod jaeger;
+mod keep;
 mod late;
 mod lists;
 mod odd_spans;
