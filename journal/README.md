@@ -138,6 +138,7 @@ was doing other work too. Every answer was right.
 - [Exporting sampled traces](exporting-sampled-traces.md): the assembler decides what goes out, a limit that is shared among kinds of failure, and thresholds.
 - [Routing and tenants](routing-and-tenants.md): an exporter remembers its choices by window, and each tenant has a limit of its own.
 - [Sending early](sending-early.md): some snapshots are pieces, and the table marks what they have had, so that an exporter remembers no trace.
+- [Keeping by ID](keeping-by-id.md): requests in the store, a record for each trace, links, and resending what was not exported.
 - [Parallel export](parallel-export.md): pages and batches on threads, many requests in flight, and shares among processes.
 - [The size of the engine](engine-size.md): what was simplified after the rewrite, and what was not worth it.
 - [Changed fault tests](changed-tests.md): an independent reading of each test that was changed after it had failed, and their restoration.

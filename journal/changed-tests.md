@@ -1237,3 +1237,9 @@ Its set-up now goes on until the newest part has a page. Its demands are unchang
 
 In the outside check's `upgrade-*`, commands run the older release until the readers are replaced. Once the version has risen, its `etg show` exits with "written by a newer etg", as the manual says, and the check counted that as no answer (R46).
 That exit now has the excuse that `etg status` and the nodes had: the program is the older release, the manifest was rewritten, and the last line says so. Any other failure, and any failure of the new release, still counts.
+
+## The simulator's checkers and kept traces
+
+These changes apply only to runs in which somebody keeps a trace. `a_trace_names_its_policies` accepts the name `request`.
+`a_late_record_is_exported_as_its_trace_is`, the checker of tenants and that of held traces count a trace that was resent to the exporters or kept for a link.
+The simulated bucket lets objects under `keep/` be deleted, as the leader does with a request that plans have listed.
