@@ -617,6 +617,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | CM1 | [A stranger can pose as a dead node, an assembler out of reach counts as stopped, and a removed receiver as dead](cm1-three-answers-of-the-commands.md) | fixed |
 | UA1 | [A pod's 503 passes for a load balancer's, and its trace is partial without a mark](ua1-503-passes-for-a-load-balancer.md) | fixed |
 | PX1 | [The upstream of a proxy that names none is not awaited after a reply](px1-proxy-without-an-upstream.md) | fixed |
+| VS3 | [Six seeds that had failed without a known cause](vs3-untraced-seeds.md) | open |
 | LK1 | [Consumer groups that only link to a message count as one](lk1-linking-groups-count-as-one.md) | fixed |
 | FU2 | [A fault teaches that follow-ups come late](fu2-a-fault-teaches-lateness.md) | fixed |
 | FU1 | [Late follow-ups of some traces hold and mark whole ones](fu1-late-follow-ups-hold-whole-traces.md) | fixed |
