@@ -29,6 +29,8 @@ The first version took such a file for a later one. Independent readings found t
 
 **Rejected.** Going by times alone: `zcat` and `cp` give an old file new ones. Going by the direction alone: it is unknown at the first rotation, and dates may begin with the day.
 
+**Cost.** The check's case with numbers that count upwards and no cluster for 12 s was whole with the first version, and now halts. The likely reason is that its writer renames a file in the clock tick of its last line, so that the times do not show the renaming.
+
 **What remains.** An old file that is copied and then renamed into the folder, after the open file's renaming and before the live one is made, has the very times of a later one, and is read. If the open file is put back with new times, and no plain older file shows that the numbers count upwards, a later compressed one is skipped.
 
 **Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.
