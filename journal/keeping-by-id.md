@@ -13,6 +13,7 @@ The log has every span of the last five minutes, but a trial as a user could kee
 
 Links use the same folder. The part that releases an error trace stores the request beside its pages, so it is as durable as the output, and no shard needs to call another.
 If the streams end, the last error traces are released by what would be the last window. So that plan says that a further one follows.
+The leader also looks for requests just before it stores a last plan, and amends that if it finds one. It first started again instead, and a seed showed that as a change of leader without any fault.
 
 ## How the table keeps a trace
 
