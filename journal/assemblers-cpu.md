@@ -55,6 +55,9 @@ Those times include a collector, on a machine without idle cores, so **they do n
 
 Change 4 is a trade-off that was not timed. Such rows were saved at an age of 33 s, which is when the wait for a lost zone ends. A takeover within a longer wait now pulls all their spans again.
 
+**A million tiny held traces on 64MiB cost more.** Most of that work is moving rows to and from the database. In three runs of `hold::a_million_held_traces_fit_the_smallest_assemblers` beside 1c7037c8, the assemblers took 225 s of CPU against 158, 149 against 142, and 146 against 139.
+The first of those was on the busiest machine, and was not explained. A profile of the second shows no single cause. Rows now count 32 bytes more each, and one that a wave wants is read twice.
+
 ## Wrong guesses
 
 - **That the pool's overflow was a cliff.** 20,000 resources of 1,300 bytes cannot fit, and each span then carried its own copy. A profile with eight times the pods looked nearly the same, since the cost is spread over copying, the kernel and parsing.
