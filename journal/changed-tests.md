@@ -1243,3 +1243,11 @@ That exit now has the excuse that `etg status` and the nodes had: the program is
 These changes apply only to runs in which somebody keeps a trace. `a_trace_names_its_policies` accepts the name `request`.
 `a_late_record_is_exported_as_its_trace_is`, the checker of tenants and that of held traces count a trace that was resent to the exporters or kept for a link.
 The simulated bucket lets objects under `keep/` be deleted, as the leader does with a request that plans have listed.
+
+## The simulator's snapshots and early pieces
+
+`snapshots_precede_their_trace` lets an early piece equal the page's snapshot before it, and a new checker demands that each piece has a new span. Two independent readings found it as strict for runs without `--early`.
+
+## A list that goes on at another server
+
+NX4's known failure passes for error traces. A test of the same for sampled traces has taken its line. An independent reading accepted that.
