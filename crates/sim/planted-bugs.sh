@@ -187,7 +187,7 @@ plant lost-source-is-lost-for-good as_fast_as_dead_ones \
 plant source-is-not-checked-before slow_or_away_for_all \
     'before.is_some()' 'true'
 plant source-is-not-checked-after slow_or_away_for_all \
-    'quickest_ping(collectors, round).await.is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
+    $'quickest_ping(collectors, Call::Ping, round)\n            .await\n            .is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
 
 file=rpc/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \

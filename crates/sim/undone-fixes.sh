@@ -616,7 +616,7 @@ plant 185-any-call-is-believed well_framed_garbage \
 suite=etg_trace
 file=trace/src/origin.rs
 plant 55-handled-error-is-the-origin a_handled_error_is_not_the_origin \
-    'has_succeeded || is_handled' 'false'
+    'has_succeeded || is_reply || is_handled()' 'is_reply'
 
 suite=planner
 file=planner/src/clock.rs
