@@ -164,6 +164,7 @@ was doing other work too. Every answer was right.
 - [12M spans a second](twelve-million.md): the target on many machines.
 - [A new shard](new-shard.md): it was slower than the table, which stays.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
+- [What the sale and the incident cost on a bucket](cost-of-the-incident.md): shorter waits than in version 14, and more CPU in the cluster.
 - [A slow receiver](slow-receiver.md): it costs more than a dead one, and handing its senders on was not enough.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
