@@ -1120,11 +1120,12 @@ file=leader/src/event_loop.rs plant a-new-leader-reads-no-requests a_request_wai
     'self.known_requests.announce(&mut planner, it)' 'drop(it)'
 file=leader/src/writing.rs plant the-last-plan-misses-a-request a_request_just_before_the_end \
     'self.with_sequel_for_requests(plan).await?' 'plan'
-file=planner/src/keeping.rs
+file=planner/src/keep_requests.rs
 plant a-request-loses-its-later-pieces traces_that_are_over_come_promptly \
     'request.ids.drain(..request.ids.len().min(length - ids.len()))' '{ request.ids.truncate(length); request.ids.drain(..) }'
+file=planner/src/keeping.rs
 plant the-last-links-are-not-followed the_producers_of_a_failing_consumer \
-    '(may_find_links || !self.requests.waiting.is_empty())' '!self.requests.waiting.is_empty()'
+    '(may_find_links || self.requests.is_any_waiting())' 'self.requests.is_any_waiting()'
 file=table/src/records.rs
 plant a-request-awaits-no-span a_trace_is_kept_if_it_begins \
     'self.requested_in() >= Some(plan.watched_from())' 'false'

@@ -64,7 +64,7 @@ pub struct Driver<'a> {
     pub settings_changed: Notify,
     /// The first window whose spans are not in the saved span metrics, unless spans are not being counted.
     pub counted_below: Mutex<Option<etg_core::WindowId>>,
-    pub known_requests: super::keeping::KnownRequests,
+    pub known_requests: super::known_requests::KnownRequests,
     pub malformed_reports: Throttle,
     pub ambiguous_reports: Throttle,
     pub late_reports: Throttle,

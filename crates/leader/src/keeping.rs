@@ -1,7 +1,7 @@
 //! Tells the planner of the [requests to keep traces](etg_core::Keeping) in the store, and deletes those that it has listed.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use etg_core::{KeepRequest, PartSummary, Plan};
 use etg_planner::{Planner, Task};
@@ -14,22 +14,6 @@ use super::driver::{Driver, Performed};
 use super::halt::Halt;
 
 const REQUESTS_AT_ONCE: usize = 16;
-
-/// The names of the requests that the planner has been told of, and that are still in the store.
-#[derive(Default)]
-pub struct KnownRequests(Mutex<BTreeSet<String>>);
-
-impl KnownRequests {
-    /// Tells `planner` of a `request`, unless it knows that one.
-    pub fn announce(&self, planner: &mut Planner, request: KeepRequest) {
-        let count = request.ids.len();
-        if self.0.lock().unwrap().insert(request.name.clone()) && !planner.keep(request) {
-            warn!(
-                "{count} linked traces are not kept, as error traces link to more than the cluster can fetch"
-            );
-        }
-    }
-}
 
 /// The request of this `name`. One that is damaged names no trace, so that it is deleted like any other.
 async fn read(store: &Store, name: String) -> Result<Option<KeepRequest>, StoreError> {
@@ -59,7 +43,7 @@ impl Driver<'_> {
         &self,
         mut names: BTreeSet<String>,
     ) -> Result<Vec<KeepRequest>, StoreError> {
-        names.retain(|it| !self.known_requests.0.lock().unwrap().contains(it));
+        names.retain(|it| !self.known_requests.contains(it));
         let reads = stream::iter(names).map(|name| read(&self.assembler.store, name));
         let requests: Vec<_> = reads.buffered(REQUESTS_AT_ONCE).boxed().try_collect().await?;
         Ok(requests.into_iter().flatten().collect())
@@ -89,7 +73,10 @@ impl Driver<'_> {
             }
             served.extend(self.with_planner(Planner::take_served_requests));
             let delete = async |name: String| match store.delete_keep_request(&name).await {
-                Ok(()) => self.known_requests.0.lock().unwrap().take(&name).and(None),
+                Ok(()) => {
+                    self.known_requests.forget(&name);
+                    None
+                }
                 Err(_) => Some(name),
             };
             let deletions = stream::iter(served).map(delete).buffer_unordered(REQUESTS_AT_ONCE);
