@@ -24,6 +24,12 @@ const EXAMPLES: &[(&str, &str, &str)] = &[
     ("groups", "What has failed in the last hour", "--store store --last 1h"),
     ("show", "A waterfall, or why there is none", "1d37a8b17db8568b --store store"),
     ("show", "Also search the streams for it", "1d37a8b17db8568b --store store --streams streams"),
+    ("keep", "Output and export a healthy trace", "--store store 1d37a8b17db8568b"),
+    (
+        "keep",
+        "One user's recent traces",
+        r#"--store store --where 'attributes["user.id"]=="42"' --since 2m"#,
+    ),
     ("status", "Is anything holding output up?", "--store store"),
     ("status", "The same for a script, over TLS", "--store s3://bucket/etg --tls tls --json"),
     ("top", "Watch the cluster", "--store store"),
