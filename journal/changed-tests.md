@@ -1251,3 +1251,8 @@ The simulated bucket lets objects under `keep/` be deleted, as the leader does w
 ## A list that goes on at another server
 
 NX4's known failure passes for error traces. A test of the same for sampled traces has taken its line. An independent reading accepted that.
+
+## Two frozen failures that passed by chance
+
+The leader's polls for requests to keep traces shift the simulator's latencies. So `connected_sender_outwaits_a_lost_receiver` and `senders_avoid_a_receiver_that_looks_healthy` pass, although their bugs are open. Both stay as tests.
+The known failures are now `late_export_outwaits_a_lost_receiver` and `senders_stay_at_a_paused_receiver`. They differ only in the seed of the latencies, which is higher by 4, and break the same checkers on the same traces.

@@ -16,3 +16,6 @@ To count such a receiver too would hold an idle cluster's trace for the patience
 
 **Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. For a while that passed, although it cut the same trace short: its sender happened to drop the request, which excuses the trace.
 Since receivers [write beside a check](../writes-in-flight.md), the request arrives again, and the scenario is a known failure too.
+
+`senders_avoid_a_receiver_that_looks_healthy` passes by chance since the leader polls for requests to keep traces, which shifts the simulator's latencies. The bug is not fixed.
+The same scenario fails with three of the next eight seeds for its latencies. One of those is frozen as `senders_stay_at_a_paused_receiver`, and is the known failure now.
