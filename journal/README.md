@@ -2,7 +2,23 @@
 
 Why `etg` is built as it is. Each entry has the problem, the options, what was measured, and the wrong guesses.
 
-[What is open](open-work.md) lists the unfinished work.
+## Ten decisions to read first
+
+Older entries use older words, and the later entry of two on one subject describes today's code. [ARCHITECTURE.md](../ARCHITECTURE.md) explains the terms.
+
+1. [No shuffle](no-shuffle.md). Spans stay where they were read, and only error IDs and wanted spans travel. That is why nothing is routed by trace ID.
+2. [No leader election](no-leader-election.md). The store's "create if absent" decides each window, so two leaders do no harm.
+3. [Cut, index, plan](cut-index-plan.md). The output is a function of stored plans and replayable streams, so any node can redo any work.
+4. [The log of requests](segment-log.md). Receivers make their own replayable streams in a folder or a bucket, so users need no Kafka.
+5. [When a real trace is over](when-a-real-trace-is-over.md). Real SDKs led to the quiet period of 6 s, and to waiting for spans that are visibly missing.
+6. [Which spans to await](which-spans-to-await.md). What usually comes decides whether a trace is marked, and what comes late decides how long it waits.
+7. [A table of traces](table-of-traces.md). Each shard folds over the plans, so a window costs only what is new in it. [A rewrite](new-shard.md) was slower.
+8. [One model of the senders](sender-model.md). Every wait and mark after a fault follows from recorded facts and the operator's declarations. It now also [follows each sender's progress](senders-progress.md).
+9. [A version covers formats, and no rules](versions-cover-formats.md). Old stores stay readable, and fixed bugs need not be kept for them.
+10. [Simulation](simulation.md). The real nodes run under faults from a seed, with a checker for each promise.
+
+[Where the time goes](where-the-time-goes.md) explains why the target is not met. [What is open](open-work.md) lists the unfinished work, and [the full list of limits](limits.md) the fine print of the guarantees.
+The rest of this page lists all entries by subject.
 
 ## The baseline
 

@@ -15,7 +15,7 @@ lost is retried and loses to itself, which is only the usual lost race.
 `etg repair` could change an emitted trace, as a plan pins only the IDs and lengths of lines. Hashing every byte at the
 scan would charge all spans for a rare event. An object of hashes for each window would add half to the writes. Chosen:
 the assembler hashes only the output, and the planner puts the hash in a plan that it writes anyway. The last few
-windows have none yet, which [docs/store.md](../docs/recovery.md#repair) states.
+windows have none yet, which [docs/store.md](../crates/recovery/README.md#repair) states.
 
 A second copy of each plan would survive damage to one, for half as many writes again. A versioned bucket or a backup does
 the same, so it was left out.

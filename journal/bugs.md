@@ -239,7 +239,7 @@ Each was checked by a second reader, who had written neither the test nor its ch
 - **A stream that grew after its `.done` was noticed only by the next run.** `etg up` now looks again before it exits.
 - **`etg query` with an empty or old index said "trace not found" of traces in the store**, and gave short lists, until it
   had caught up. A store that did not answer passed for an empty one. It now waits briefly and then
-  [says 503](../docs/query.md#while-it-catches-up). A warning alone would not do: v3 has no place for one.
+  [says 503](../crates/query/README.md#while-it-catches-up). A warning alone would not do: v3 has no place for one.
 
 ## Found by the security review
 

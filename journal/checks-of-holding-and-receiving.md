@@ -25,8 +25,8 @@ traces came out once and whole. It found three faults.
 | Finding | What was done |
 |---|---|
 | **Acknowledged spans were lost after the log's volume had been unmounted for a moment.** A segment was written below the bare mount point. That request was refused, but the receiver went on with the next number, which left a hole in the log. | Fixed: a receiver moves on only once it has seen the segment in the real log. |
-| One held trace keeps a full log from draining until its hold ends, so the awaited span is refused too. | Not fixed. [The guide](../docs/store.md) states it. |
-| One request of 290,000 tiny spans raised all waits from 6 s to 18 s, with collectors of 64MiB. | Not fixed. [The guide](../docs/receiving.md) states it. |
+| One held trace keeps a full log from draining until its hold ends, so the awaited span is refused too. | Not fixed. [The guide](../crates/store/README.md) states it. |
+| One request of 290,000 tiny spans raised all waits from 6 s to 18 s, with collectors of 64MiB. | Not fixed. [The guide](../crates/receive/README.md) states it. |
 
 ## Both checks again, after those fixes
 

@@ -58,7 +58,7 @@ on a virtual machine of 32 cores that ran nothing else, with their range where i
 | `real-burst` | 8.7 s | 9.1 s (8.4 to **10.02**) | 4,620 ns (4,541 to 4,911) | 4,909 ns (4,785 to 5,531) | 327 MB in both | 2% more |
 | `real-leaked-id` | 8.0 s | 8.9 s (8.8 to 9.3) | 2,827 ns (2,825 to 2,838) | 3,015 ns (2,965 to 3,293) | 318 to 321 MB | 15% more |
 
-The commands are in [docs/performance.md](../docs/performance.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
+The commands are in [docs/performance.md](../docs/sizing.md). The traffic lasted 10 s from files and 15 s through receivers, so these runs say nothing about longer loads.
 The assemblers' CPU time rose the most in the `real-*` scenarios, by 13 to 23%. The last fixes of bugs 85, 190 and 343 are newer than these runs.
 
 **At 1ad45f7, `real-burst` failed with seed 1: two traces waited over 10 s, the longer 10.02 s.** Its median wait was 8.8 s, against 7.5 and 7.9 s with the other seeds. During the five scenarios of that turn,

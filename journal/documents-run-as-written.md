@@ -29,7 +29,7 @@ The four readers were compared on two traces: held, released, expired, and each 
 and does not say which span is lacking. The documents now say so.
 
 **Corrected.** The list of the store's objects lacked four, and called some immutable that are replaced. The permissions lacked `show`, `accept-gap` and the readers' reports. Receivers with one ID were said to lose nothing.
-Figures of earlier engines were removed from five documents, and [performance.md](../docs/performance.md) now has those of [the cost of the fixes](cost-of-the-fixes.md#benchmarks).
+Figures of earlier engines were removed from five documents, and [performance.md](../docs/sizing.md) now has those of [the cost of the fixes](cost-of-the-fixes.md#benchmarks).
 
 **Not run.** `cargo install`, `cargo bench`, `cargo deny` and the `etg-lab` commands, so no benchmark was repeated. `docker build`, `kubectl`, systemd and Grafana. The chart was only rendered.
 Kafka's SASL and OAuth settings and `kafka-transactions.sh`, and the command that prints an exporter's rejections.

@@ -1,6 +1,6 @@
 # Earlier measurements
 
-These figures are of earlier engines, up to commit bfd119b, and the page is kept as it stood then. Only [its last section](#at-b13376e) is newer. [docs/performance.md](../docs/performance.md) has those of today.
+These figures are of earlier engines, up to commit bfd119b, and the page is kept as it stood then. Only [its last section](#at-b13376e) is newer. [docs/performance.md](../docs/sizing.md) has those of today.
 
 **The whole sale, 2 million spans a second from files on 68 processes, takes 0.42 of one core, and 99 traces in 100 are out within
 0.41 s.** The aims for bytes hold, and those for waits mostly. Those for CPU, as multiples of the floor, do not.

@@ -1,7 +1,7 @@
 # Keeping by ID
 
 The log has every span of the last five minutes, but a trial as a user could keep none of a complaining customer's 61 traces, nor any of the 20 producers to which failing consumers linked.
-[The manual](../docs/keeping.md) says what now happens. This entry has the choices. Options without figures were rejected on paper.
+[The manual](../crates/policy/README.md#keeping-on-request) says what now happens. This entry has the choices. Options without figures were rejected on paper.
 
 ## How a request reaches the plans
 

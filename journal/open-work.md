@@ -14,4 +14,4 @@ In the order of harm, beyond the [known issues](../docs/known-issues.md), which 
 6. **Checks.** In `shares-backend-away`, retention stays pinned for 40 s, which is not traced. No commit has had 20,000 seeds. [Twenty planted bugs survive](fresh-seeds.md#planted-bugs-that-survive). `lab/checks/run` has never exited with 0. Seed 148091200000 gives a needless `delivered_late`, and is not frozen.
    The readers of `etg migrate`, the page's index files and saved tables have met [only blind changes](bugs/open-points-of-security.md), and no fuzzer.
 7. **Structure.** A node divides its memory into fixed shares, and has no single pool. The times for "how far back" are still separate fields. A mark is still called `Doubt` in the code.
-8. **Shipping.** A user's build takes 35 CPU-minutes, against an aim of 24. `docs/performance.md` has an earlier engine's figures for files and faults.
+8. **Shipping.** A user's build takes 35 CPU-minutes, against an aim of 24. `docs/sizing.md` has an earlier engine's figures for files and faults.

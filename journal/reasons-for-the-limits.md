@@ -1,6 +1,6 @@
 # The reasons for the limits
 
-[The limits](../docs/limits.md) and [the guarantees](../docs/guarantees.md) tell users what `etg` does not do. This entry keeps the argument for each, so that nobody spends time on a fix that cannot exist.
+[The limits](limits.md) and [the guarantees](../docs/guarantees.md) tell users what `etg` does not do. This entry keeps the argument for each, so that nobody spends time on a fix that cannot exist.
 Most name two runs with the same input, of which one must be prompt and the other would have to wait.
 
 ## What no design can fix

@@ -1,7 +1,7 @@
 # Routing and tenants
 
 **The problem.** Every exporter got every trace, and all environments shared one export limit and one set of groups. In an independent check, a noisy staging let 55 of 867 production failures through the limit, and surged in production's groups.
-[The manual](../docs/routing.md) says what there is now. The options below were weighed on paper, unless they have a figure.
+[The manual](../docs/forwarding.md#several-backends) says what there is now. The options below were weighed on paper, unless they have a figure.
 
 ## Where a late record goes
 

@@ -1,7 +1,7 @@
 # A security review
 
 By someone who had written none of the code: reading it, then attacking the real program on loopback with hand-made spans,
-a scripted broker, and a second user. What is a limit of the design went into [docs/security.md](../docs/security.md).
+a scripted broker, and a second user. What is a limit of the design went into [docs/security.md](../SECURITY.md).
 
 ## Found and fixed
 
@@ -64,7 +64,7 @@ its fix, and the same attack was run again after it.
 
 Four older tests in `hostile` would no longer have reached the limits on messages. Each now runs as before, and again with the ID.
 
-**Left, and in [docs/security.md](../docs/security.md).** A listener on a stopped cluster's port made `etg up` without `--follow`
+**Left, and in [docs/security.md](../SECURITY.md).** A listener on a stopped cluster's port made `etg up` without `--follow`
 refuse, and was sent the store's ID. A batch of 4 kB with a zstd window of 128 MiB holds up a small collector, as designed.
 By reading: one batch that takes over 7 s to unpack could still stall a stream, and a caller with the ID can still exhaust memory.
 

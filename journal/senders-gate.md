@@ -65,7 +65,7 @@ So the gate has not passed as it is written, and no detector was deleted. To tak
 - To end the backoff after a time without receivers by evidence was not built. A request that could not connect leaves no trace, so nothing shows that it has been retried.
 - If the only sender of a receiver vanishes, that receiver counts as cut off. This is inferred from one run, in which all traces then waited 25 s. To ignore a lone SDK there was rejected: a balancer's one connection looks the same, and a real cut would then leave traces partial.
 - Seed 409770310135 is frozen as `drain_moves_a_sender_with_a_slow_clock`. Seed 1409091870136 waits 79 s for a queue after a pause of everything, and was not traced. Both failed before these changes.
-- IN5, 900, SD2 and the rest of NQ4 are partial and marked, and are now [limits](../docs/limits.md#what-no-design-can-fix). Each has a second case that demands the mark.
+- IN5, 900, SD2 and the rest of NQ4 are partial and marked, and are now [limits](limits.md#what-no-design-can-fix). Each has a second case that demands the mark.
 
 400 fresh seeds passed, from 61770 of each kind.
 

@@ -16,7 +16,7 @@ A model of 400 processes behind 40 Collectors suggested one rule in their place:
 ## The design
 
 Receivers note facts in the log, beside the requests: a connection or a resource is steady, late, silent or reachable again. The leader merges them and records them as faults, from which the existing model derives waits, marks and the log's pin.
-[Limits](../docs/limits.md#steady-senders) has the thresholds.
+[Limits](../crates/senders/README.md#steady-senders) has the thresholds.
 
 The plan had three steps: marks and the pin, then waits, then deleting the detectors. The first two were built together. NG9, IN6 and NQ3 demand whole traces, and a mark is the worse answer to a false alarm: a wait ends with a whole, unmarked trace.
 The detectors are still there. To delete them, `SteadySenders::add` must cease to pass over lateness that is *explained*, as that is what they wait for today.

@@ -11,7 +11,7 @@
 | 12,000 pods are called by address | 50 of 50 waited 60 s and were marked | Each address had a verdict, and those beyond the cap became one for all peers |
 | A call is retried within one span | [NV1](bugs/nv1-panic-passes-for-a-success.md) to [NV5](bugs/nv5-attempts-behind-a-proxy.md) | Four places judged attempts, each a little differently |
 
-[The limits](../docs/limits.md#what-is-learned) have the rules that came of it. Where aims conflict, the order was whole traces, true marks, promptness.
+[The limits](../crates/hold/README.md#what-is-learned) have the rules that came of it. Where aims conflict, the order was whole traces, true marks, promptness.
 
 ## The mark and the wait are two questions
 

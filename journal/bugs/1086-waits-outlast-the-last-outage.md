@@ -18,7 +18,7 @@
 | `sampled-chaos` | 4.5 s | Requests still failed 3.3 s after the network had healed. A pause of all assemblers then stopped the logical clock for 3.3 s |
 | `retries-chaos-bucket` | 17.3 s | The last fault made 30% of the bucket's requests fail, for which the check allows 35 s. A receiver refused requests until its end, and those may have been retried since earlier faults ([157](157-waits-add-up.md)) |
 
-No trace can be released sooner without knowing how long senders rest, except by the 3.3 s of the pause. That [counts towards no wait](../../docs/limits.md#outages-of-files-and-kafka), as the senders may have been paused too.
+No trace can be released sooner without knowing how long senders rest, except by the 3.3 s of the pause. That [counts towards no wait](../../crates/senders/README.md#outages-of-files-and-kafka), as the senders may have been paused too.
 The needless marks did not show again. They fit [bug 154](154-no-sender-is-left.md): only a sender that gets a reply shows that replies arrive.
 
 **A second backoff.** In `replies-lost-long`, no reply arrives for 70 s. Traces then waited up to 40 s beyond the limit, and about 50 had a needless mark, in three runs of three. The plans showed why.

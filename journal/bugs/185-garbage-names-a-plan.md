@@ -8,7 +8,7 @@
 then declined. The test mostly ended before the next look.
 
 **Fix.** The window is believed only once the call has yielded a block (`etg/src/node/ending.rs`), so never by an assembler. A caller that knows the store's ID and forges a valid call can still make a collector exit. Checking each
-call against the store would cost a request for each, and callers are kept out by [TLS](../../docs/security.md).
+call against the store would cost a request for each, and callers are kept out by [TLS](../../SECURITY.md).
 
 **Cost.** None.
 

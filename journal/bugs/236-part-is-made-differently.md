@@ -9,7 +9,7 @@ had deleted all below 58. A table that has its files does not notice. One that w
 
 **Fix.** Retention keeps the pages of records that the oldest unfinished window counts (`store/src/sweep.rs`). A table that is rebuilt finds them by their names, as their plans may be gone.
 
-A finished part can still depend on a record that retention deletes before it, and `etg repair` then refuses to rebuild it, as [store.md](../../docs/recovery.md#repair) says. That follows from a limit on the store: a part may depend on the oldest that was
+A finished part can still depend on a record that retention deletes before it, and `etg repair` then refuses to rebuild it, as [store.md](../../crates/recovery/README.md#repair) says. That follows from a limit on the store: a part may depend on the oldest that was
 kept in its time, so all parts could be rebuilt only if the records were kept for twice as long as the limit allows.
 
 **Cost.** The records of one step, which is a 32nd of the limit, stay until the next.

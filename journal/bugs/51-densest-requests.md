@@ -32,7 +32,7 @@ output at once. That was worse than it had seemed: a batch of 5 MB with 90 MB of
 - A zstd batch of over a sixteenth of the budget is moved to a temporary file, and read from there (`kafka/src/unzstd/compressed.rs`).
 - Snappy is decompressed a piece at a time. A piece with over 2 MiB of output goes to a decoder of our own, which first checks it, and then keeps only as much output as its copies reach back (`kafka/src/unsnappy.rs`).
 
-The same records then peaked at 60 MB in zstd and 58 MB in snappy, in one run each. A batch is still fetched whole, so one of tens of megabytes on the wire needs a larger budget, as [kafka.md](../../docs/kafka.md) says.
+The same records then peaked at 60 MB in zstd and 58 MB in snappy, in one run each. A batch is still fetched whole, so one of tens of megabytes on the wire needs a larger budget, as [kafka.md](../../crates/kafka/README.md) says.
 
 **Cost.** A request that is split has no index in the log, so a collector decompresses it. If it is refused while its pieces are being written, some may be stored, and its retry's copies count once.
 

@@ -9,7 +9,7 @@ is refused after any earlier run, and `etg repair`, which with receivers rebuild
 **Cause.** The engine changed, and nothing ties a sentence or a figure to the code.
 
 **Fix.** Some statements became true by the fixes of bugs 4, 31, 32 and 64. The others were corrected. The figures of earlier engines moved to
-[the journal](../earlier-performance.md), and [docs/performance.md](../../docs/performance.md) has only those that were measured again.
+[the journal](../earlier-performance.md), and [docs/performance.md](../../docs/sizing.md) has only those that were measured again.
 
 **Cost.** The documents have no figures for Kafka or for many machines until those are measured again.
 

@@ -32,6 +32,6 @@ After a quick restart that is known after 13 s, and the failover holds all trace
 | Await every sender that is no SDK | A job with an unknown `User-Agent` that ends just before a restart would cost two minutes |
 
 **Cost.** A Collector that exits or falls idle in the 5 s before a receiver's restart, with all its resources, makes all traces wait up to two minutes and marks them for ten.
-[The limits](../../docs/limits.md#steady-senders) say which senders are not covered.
+[The limits](../../crates/senders/README.md#steady-senders) say which senders are not covered.
 
 **Tests.** `lab/checks/scripts/run ETG FE3 FE4`, and `cargo test -p etg-planner senders::`

@@ -23,6 +23,6 @@ requests have linked. With that, none of 662 traces was partial. `etg status` no
 
 **Cost.** All traces wait for that queue. A sender that replays spans more slowly than they were made, and without a pause, looks the same. So the debt is capped at a minute for each request in flight.
 
-**What remains.** See [the limits](../../docs/limits.md#senders-queues). Beyond the cap, traces are not marked.
+**What remains.** See [the limits](../../crates/senders/README.md#senders-queues). Beyond the cap, traces are not marked.
 
 **Tests.** `queues::a_collector_that_falls_behind_without_any_fault_is_waited_for` in the simulator. `sender_queues::tests_with_senders` has each kind of connection with one receiver and three, and the senders that must hold nothing back.

@@ -33,7 +33,7 @@ None of 815, 465 and 1,260 traces was then partial.
 - What one receiver had confirmed never went back. It had confirmed the present before the queue came to it, and that counted as soon as the old receiver ceased to hold time back.
 
 **Cost.** After a fault, all traces are late until the longest queue has drained, and the log keeps that much more. A Collector at half of its capacity needs as long again as it was kept out. While a sender is behind without
-an excuse, its receiver lists the reports up to once a second. A sender with a slow clock or a replay that appears just after a fault is taken for a queue [for a while](../../docs/limits.md#senders-queues).
+an excuse, its receiver lists the reports up to once a second. A sender with a slow clock or a replay that appears just after a fault is taken for a queue [for a while](../../crates/senders/README.md#senders-queues).
 
 **What remains.** Between machines, a dead receiver's absence is measured by wall clocks. If its clock was ahead, as much of the queue may be missed. A sender that stays at a failed receiver beside a healthy one is waited for
 only as any stuck sender is, until it delivers again.

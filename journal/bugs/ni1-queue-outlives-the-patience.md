@@ -26,7 +26,7 @@ More room or `etg accept-gap` ends that at once. Senders without such a queue ad
 A receiver that has accepted nothing since its start counts spans of any age, so there a slow clock prolongs the stop by its offset.
 
 **What no design can fix.** A load balancer sends nothing to receivers that are not ready. A queue behind it then sends the same packets as a sender that has given up, namely none. So does a sender that is cut off, and one whose clock is ahead seems to have newer requests.
-To take any request, a full log must drop spans that such a queue may need. The patience decides when, and the traces are marked. [Limits](../../docs/limits.md#what-no-design-can-fix) says so.
+To take any request, a full log must drop spans that such a queue may need. The patience decides when, and the traces are marked. [Limits](../limits.md#what-no-design-can-fix) says so.
 
 **Tests.** The case NI1, and `log::a_stopped_log_keeps_everything_for_a_queue_that_outlasts_the_patience`, with a change of leader and a restart of the receivers.
 The planner's `a_full_log_holds_the_clock_for_a_queue_that_outlasts_the_patience` has no refusals in its reports, which is the case of the load balancer. It stays a known failure.

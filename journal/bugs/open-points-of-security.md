@@ -6,7 +6,7 @@
 
 ## Limits
 
-Each is stated in [the manual](../../docs/security.md), with what to do about it.
+Each is stated in [the manual](../../SECURITY.md), with what to do about it.
 
 | Point | Why it stays |
 |---|---|

@@ -18,7 +18,7 @@ On a small disk the records can make retention delete traces early. With 25,000 
 
 **What remains.** Records expire by the logical clock, which stands still while a full disk refuses requests. So on a disk that stays short after traces have given way, the oldest are given up, with a warning (`leader/src/leftovers.rs`).
 A delayed span of such a trace is lost, and so is one that comes later than the patience after its deleted trace.
-No design with a bounded store can keep it. Once the last byte about a trace is gone, the store is the same as if that trace had never failed, and a healthy span of it must be dropped like any other. So this is now among the [limits](../../docs/limits.md#what-no-design-can-fix).
+No design with a bounded store can keep it. Once the last byte about a trace is gone, the store is the same as if that trace had never failed, and a healthy span of it must be dropped like any other. So this is now among the [limits](../limits.md#what-no-design-can-fix).
 
 **Tests.** `horizons::a_delayed_span_is_output_although_retention_has_deleted_its_trace` failed before. The checker `no_span_lost_that_is_delivered_late` no longer excuses retention within the patience.
 `the_records_of_deleted_traces_expire_with_the_senders_patience` and the store's `leftover_records` guard the bounds.

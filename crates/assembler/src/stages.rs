@@ -1,4 +1,5 @@
-//! How long each stage on the way from a cut to the store has taken. ARCHITECTURE.md has their budget.
+//! How long each stage on the way from a cut to the store has taken. `deploy/monitoring/README.md`
+//! has their budget.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;

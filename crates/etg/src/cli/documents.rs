@@ -1,4 +1,5 @@
-//! Holds the documents against the repository and the command line. The journal describes the past, and is left out.
+//! Holds the documents against the repository and the command line. The journal describes the past, and is
+//! left out, except for its list of today's limits.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,10 +12,11 @@ const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 
 fn documents() -> Vec<(PathBuf, String)> {
     let top = walkdir::WalkDir::new(ROOT).max_depth(1);
-    let folders = ["docs", "deploy", "lab"]
+    let folders = ["docs", "crates", "deploy", "lab"]
         .map(|it| walkdir::WalkDir::new(Path::new(ROOT).join(it)).max_depth(2));
     let paths = folders.into_iter().chain([top]).flatten().map(|it| it.unwrap().into_path());
     let paths = paths.filter(|path| path.extension().is_some_and(|it| it == "md"));
+    let paths = paths.chain([Path::new(ROOT).join("journal/limits.md")]);
     paths.map(|path| (path.clone(), fs::read_to_string(path).unwrap())).collect()
 }
 

@@ -9,7 +9,7 @@ use crate::harness::World;
 use crate::receiver_faults::start;
 use crate::up_receiving::{agent, assert_exactly_once, deliver, request};
 
-const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const TUTORIAL: &str = include_str!("../../../../docs/quick-start.md");
 const MIGRATION: &str = include_str!("../../../../docs/from-the-collector.md");
 const BEFORE: &str = include_str!("../../../../deploy/migration/before.yaml");
 const AFTER: &str = include_str!("../../../../deploy/migration/after.yaml");

@@ -40,8 +40,8 @@ fn prometheus_scrapes_a_cluster_fills_the_dashboard_and_alerts_on_a_silent_strea
     fs::write(world.path("streams/\"odd\\\u{1b}\n.log"), "\n".repeat(9000)).unwrap();
     let _up = world.up_live("--collectors 3 --reach 100");
     Traffic::SMALL.append(&world, 0..5000);
-    let [config, rules, dashboard, guide] =
-        ["prometheus.yml", "alerts.yml", "dashboard.json", "../../docs/monitoring.md"]
+    let [config, rules, dashboard, guide, runbook] =
+        ["prometheus.yml", "alerts.yml", "dashboard.json", "README.md", "../../docs/monitoring.md"]
             .map(|name| fs::read_to_string(shipped(name)).unwrap());
     fs::write(world.path("alerts.yml"), &rules).unwrap();
     // The cluster reads files, so the receivers' panels need a job of their own.
@@ -75,7 +75,7 @@ fn prometheus_scrapes_a_cluster_fills_the_dashboard_and_alerts_on_a_silent_strea
     // A topic has this one in place of its twin in bytes.
     let served = &metric_names(&samples) | &["etg_stream_unread_offsets"].into();
     assert_eq!(metric_names(&guide), served);
-    let used = &metric_names(&rules) | &metric_names(&dashboard);
+    let used = &(&metric_names(&rules) | &metric_names(&dashboard)) | &metric_names(&runbook);
     assert!(used.is_subset(&served), "{:?} are not served", &used - &served);
 
     // The last errors are within the reach of where the streams fell silent.

@@ -17,7 +17,7 @@ use super::survey::{Survey, Surveyed};
 
 const GROUPS_SHOWN: usize = 100;
 
-/// The groups of a period. `docs/query.md` describes its fields.
+/// The groups of a period. `crates/query/README.md` describes its fields.
 #[derive(Debug, Default, Serialize)]
 pub struct Overview {
     /// The seconds that are counted. The first slot and the last may reach beyond them.

@@ -39,7 +39,7 @@ const TENANT_TRACES_MIN: usize = 10;
 /// So many traces of an incident show which site is to blame for it.
 const BLAMING_TRACES: usize = 40;
 
-/// `docs/query.md` describes these fields.
+/// `crates/query/README.md` describes these fields.
 #[derive(Debug, Default, Serialize)]
 pub struct Slowness {
     /// How many slow traces were looked at, and how many that were not slow.

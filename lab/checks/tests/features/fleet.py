@@ -107,7 +107,7 @@ class Traffic:
 
 
 def owed_by_route(traffic: Traffic, classes: str, has_condition: bool) -> set[str]:
-    """The IDs of the spans that docs/routing.md gives an exporter of these `classes`, whose condition is `PAYMENTS`."""
+    """The IDs of the spans that docs/forwarding.md gives an exporter of these `classes`, whose condition is `PAYMENTS`."""
     owed = set[str]()
     for kind in ["error", "sampled"] if classes == "all" else [classes]:
         for trace_id, rows in traffic.record.read(kind).items():
@@ -117,7 +117,7 @@ def owed_by_route(traffic: Traffic, classes: str, has_condition: bool) -> set[st
 
 
 class Queue:
-    """A sender as docs/limits.md describes it, with several requests in flight. It tries for 10 s, backs off, and moves to the next of
+    """A sender as crates/senders describes it, with several requests in flight. It tries for 10 s, backs off, and moves to the next of
     its `addresses` after a failure."""
 
     def __init__(self, addresses: Callable[[], list[str]], workers: int = 4, backoff: float = 1) -> None:

@@ -1,6 +1,6 @@
 """Exporters with --class, --where and --tenant-header are killed, paused and divided, while nodes and backends fail.
 
-Each backend must get exactly the spans that docs/routing.md gives it. The spans of one trace have different teams and tenants.
+Each backend must get exactly the spans that docs/forwarding.md gives it. The spans of one trace have different teams and tenants.
 With `release=COMMIT`, that release makes the first 25 s of the output, and the exporters start after the swap.
 """
 

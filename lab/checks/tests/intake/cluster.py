@@ -250,7 +250,7 @@ def names(cluster, *words):
 
 
 class Exporter:
-    """The sender that docs/limits.md describes: a try fails within 10 s, and it then rests for 5 s give or take half, and half as long
+    """The sender that crates/senders describes: a try fails within 10 s, and it then rests for 5 s give or take half, and half as long
     again each time.
     It leaves a receiver that has failed for the next of its list, and returns to one that has refused it."""
 

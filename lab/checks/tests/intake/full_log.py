@@ -1,4 +1,4 @@
-"""A burst stops the log behind the shipped HAProxy. Two minutes later the receivers are restarted with a larger --log-size, as store.md
+"""A burst stops the log behind the shipped HAProxy. Two minutes later the receivers are restarted with a larger --log-size, as the runbook
 says.
 Four Collectors use gRPC. Control: they use HTTP. With lb=none they use gRPC without the balancer, which passes too."""
 

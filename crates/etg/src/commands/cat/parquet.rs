@@ -1,4 +1,4 @@
-//! Writes one Parquet file with a row for each span. `docs/query.md` describes its columns.
+//! Writes one Parquet file with a row for each span. `crates/query/README.md` describes its columns.
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};

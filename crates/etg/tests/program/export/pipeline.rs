@@ -78,7 +78,7 @@ fn from_an_sdk_to_jaeger_and_a_topic_while_collectors_exporters_and_the_broker_a
         .unwrap();
     kafka.create_topic("errors", PARTITIONS, &[]).unwrap();
     let (brokers, port) = (kafka.bootstrap(), free_port().unwrap());
-    // As docs/kafka.md has it.
+    // As docs/sending.md has it.
     let settings = format!(
         "brokers: [{brokers:?}], producer: {{required_acks: all, compression: lz4}}, \
          retry_on_failure: {{initial_interval: 200ms, max_interval: 1s, max_elapsed_time: 0}}, \

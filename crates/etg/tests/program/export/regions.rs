@@ -1,4 +1,4 @@
-//! Traces that cross two stores, with and without the recipe in `docs/routing.md`.
+//! Traces that cross two stores, with and without the recipe in `docs/forwarding.md`.
 
 use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;

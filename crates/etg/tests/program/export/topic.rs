@@ -1,4 +1,4 @@
-//! Reads an exporter's topic as docs/exporting.md tells a consumer to.
+//! Reads an exporter's topic as crates/export/README.md tells a consumer to.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime};
