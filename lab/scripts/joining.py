@@ -29,7 +29,7 @@ from typing import IO, Any
 from urllib.request import Request, urlopen
 
 SENDERS_CONFIG = Path(__file__).resolve().parents[2] / "deploy/senders"
-HUB, STORE = "10.77.0.1", "s3://traces/joined"
+HUB, STORE = "10.91.0.1", "s3://traces/joined"
 MACHINES, COLLECTORS, SPANS_IN_A_TRACE = 9, 4, 3
 MEMORY_BYTES = 768_000_000
 BUCKET = {"AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "only-for-this-test", "AWS_REGION": "us-east-1",
@@ -72,7 +72,7 @@ def wait_for(what: str, condition: Callable[[], object], seconds: float = 120) -
 
 class Machine:
     def __init__(self, number: int, etg: Path, folder: Path) -> None:
-        self.name, self.host, self.etg, self.folder = f"m{number}", f"10.77.0.{11 + number}", etg, folder
+        self.name, self.host, self.etg, self.folder = f"m{number}", f"10.91.0.{11 + number}", etg, folder
         self.run_dir, self.peak_bytes = folder / self.name, 0
         run("ip", "netns", "add", self.name)
         run("ip", "link", "add", self.name, "master", "hub", "up", "type", "veth", "peer", "name", "eth0", "netns", self.name)
