@@ -4,7 +4,7 @@
 change=reach    From 12 s to 2 s. Each trace's last span is due 6 to 9 s after its error.
 change=lookback From 60 s to 5 s. Each trace's error is due 15 to 18 s after its first span.
 change=hold     From 60 s to 2 s, with a reach of 2 s. Each trace's parent is due 6 to 9 s after its error.
-away=receiver   The only receiver is killed. With `all`, every node is. With `file`, there is no receiver and the stream's file is away.
+away=receiver   The only receiver is killed. With `all`, every node is. With `file` or `folder`, there is no receiver and that of the stream is away.
 leader=stays    With `lost`, the assembler is also restarted after the change. With `back`, the change is made just after the fault, while senders still rest.
 """
 import sys
@@ -16,7 +16,7 @@ from common import *
 from harness import Sender
 
 CHANGE, AWAY, LEADER = option("change", "reach"), option("away", "receiver"), option("leader", "stays")
-OTLP, PORTS, is_file = free_port(), {"collector": [free_port()], "assembler": [free_port()]}, AWAY == "file"
+OTLP, PORTS, is_file = free_port(), {"collector": [free_port()], "assembler": [free_port()]}, AWAY in ("file", "folder")
 reach, flags, gap = {"reach": ("12s", ["--reach-time", "2s"], 6), "lookback": ("3s", ["--lookback", "5s"], 15), "hold": ("2s", ["--hold", "2s"], 6)}[CHANGE]
 streams, may_retry = ["--streams", STREAMS] * is_file, threading.Event()
 
@@ -49,7 +49,8 @@ for it in traces:
     send(root(it, True) if CHANGE == "reach" else leaf(it, CHANGE == "hold"))
     time.sleep(0.35)
 time.sleep(began + gap + 2.5 - now())
-(STREAMS / "s000.log").rename(HOME / "away") if is_file else [stop(it) for it in [receiver] + workers * (AWAY == "all")]
+moved = STREAMS if AWAY == "folder" else STREAMS / "s000.log"
+moved.rename(HOME / "away") if is_file else [stop(it) for it in [receiver] + workers * (AWAY == "all")]
 time.sleep(0.5)
 due = [leaf(it, False) if CHANGE == "reach" else root(it, CHANGE == "lookback") for it in traces]
 time.sleep(4)
@@ -67,7 +68,7 @@ if LEADER == "lost" and AWAY != "all":
     stop(workers[1])
     workers[1:] = start_workers("assembler", PORTS)
 time.sleep(6)
-(HOME / "away").rename(STREAMS / "s000.log") if is_file else start_receiver()
+(HOME / "away").rename(moved) if is_file else start_receiver()
 AWAY == "all" and start_all()
 rested = now() + 5
 command = reconfigure() if LEADER == "back" else command

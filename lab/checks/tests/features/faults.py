@@ -8,8 +8,8 @@ import time
 from collections.abc import Callable, Iterable
 
 from connectors import common
-from connectors.common import nodes, stop, up
-from harness import CACHE, ETG, now, option, say
+from connectors.common import logged, nodes, stop, up
+from harness import CACHE, ETG, now, option, say, verdict
 
 RELEASE = option("release", "")
 SEED = option("seed", 0) or random.randrange(1, 10**9)
@@ -40,7 +40,9 @@ class Cluster:
     def outage(self, meanwhile: Callable[[], object]) -> None:
         stop(self.process)
         meanwhile()
-        self.process = up(*self.flags)
+        self.process = up(*self.flags, must_start=False)
+        if self.process.poll():
+            verdict(True, f"the cluster did not start again: {logged(count=1)}")
 
     def random_fault(self, roles: list[str]) -> None:
         role, how, seconds = dice.choice(roles), dice.choice(["kill", "kill", "pause", "pause", "outage"]), dice.uniform(1, 8)

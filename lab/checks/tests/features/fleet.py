@@ -49,13 +49,14 @@ class Traffic:
         self.batches: defaultdict[tuple[int, str, str | None], list[bytes]] = defaultdict(list)
         self.order = itertools.count()
 
-    def add(self, it: Span, seconds: float = 0.001) -> None:
+    def add(self, it: Span, seconds: float = 0.001, extra: bytes = b"") -> None:
         root = it.trace.spans[0]
         it.start_micros -= int(seconds * 1e6) + random.randrange(1000) * 8
         origin = self.origins[it.id] = Origin(random.choice(["payments", "search", "search", "seats"]), random.choice(list(TENANTS)))
         parent, kind = (None, SERVER) if it is root else (bytes.fromhex(root.id), INTERNAL)
         start = (it.start_micros + 0.5) / 1e6
-        self.encoded[it.id] = span(bytes.fromhex(it.trace.id), bytes.fromhex(it.id), parent, it.name, kind, it.is_error, {}, start, seconds)
+        ids = bytes.fromhex(it.trace.id), bytes.fromhex(it.id)
+        self.encoded[it.id] = span(*ids, parent, it.name, kind, it.is_error, {}, start, seconds, extra)
         self.batches[random.randrange(len(self.senders)), origin.team, origin.tenant].append(self.encoded[it.id])
 
     def begin_trace(self, one_in: int) -> None:
@@ -123,6 +124,7 @@ class Queue:
     def __init__(self, addresses: Callable[[], list[str]], workers: int = 4, backoff: float = 1) -> None:
         self.addresses, self.backoff, self.bodies = addresses, backoff, queue.Queue[bytes]()
         self.turn = random.randrange(100)
+        self.on_acknowledged: Callable[[bytes], None] = lambda _: None
         for _ in range(workers):
             background(self.work)
 
@@ -152,5 +154,6 @@ class Queue:
                 connection.close()
                 connection, self.turn = None, max(self.turn, turn + 1)
                 time.sleep(self.backoff * random.uniform(0.5, 1.5))
+            self.on_acknowledged(body)
             for _ in range(taken):
                 self.bodies.task_done()

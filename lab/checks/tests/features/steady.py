@@ -2,7 +2,7 @@
 
 The Collectors are real, and have their defaults. Nothing announces the spans that wait in the queue of the one that is cut off.
 way=       which packets are lost, as in CUTS
-second=    none, leader, assemblers, collectors, receivers, pause, everything or restart, `after` so many seconds of the cut
+second=    none, leader, assemblers, collectors, receivers, pause, stall, everything or restart, `after` so many seconds of the cut
 """
 
 import signal
@@ -54,6 +54,7 @@ SECOND_FAULTS: dict[str, Callable[[], object]] = {
     "collectors": lambda: send_signal(pids("collector"), signal.SIGKILL),
     "receivers": lambda: send_signal(pids("receiver"), signal.SIGKILL),
     "pause": lambda: pause(pids(""), 4),
+    "stall": lambda: pause(pids("collector"), 14),
     "everything": lambda: cluster.outage(lambda: None),
     "restart": restart,
 }
