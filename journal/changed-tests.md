@@ -1189,7 +1189,7 @@ The unit tests of exporters' shares have moved to `team.rs` unchanged, and the p
 ## Routing and tenants, by an independent check
 
 - `query/src/follow/tests.rs` and the test of provisional groups only follow new signatures, and are as strict. The simulator's OTLP seeds gain an attribute and a checker, and lose none.
-- `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…` was expected to fail, and compared the numbers of stored and sent spans. It now compares their IDs, and lets a span come twice, which the fix needs and the manual says. That change has had no independent reading.
+- `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…` was expected to fail, and compared the numbers of stored and sent spans. It now compares their IDs, and lets a span come twice, which the fix needs and the manual says. [It has been read since](#a-span-that-may-come-twice).
 - `only_the_records_of_the_windows_that_count_make_a_past` also expects the window that the release implies for routing.
 - `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte. A second independent check has accepted that. A released row takes 56 bytes more than before.
 - `the_row_of_a_released_trace_does_not_hold_the_spans_…` bounded a row at 200 bytes. The bound is now higher by the row's routing, which is 56 bytes and counts towards the budget. It also demands that 256 spans add no byte.
@@ -1256,3 +1256,14 @@ NX4's known failure passes for error traces. A test of the same for sampled trac
 
 The leader's polls for requests to keep traces shift the simulator's latencies. So `connected_sender_outwaits_a_lost_receiver` and `senders_avoid_a_receiver_that_looks_healthy` pass, although their bugs are open. Both stay as tests.
 The known failures are now `late_export_outwaits_a_lost_receiver` and `senders_stay_at_a_paused_receiver`. They differ only in the seed of the latencies, which is higher by 4, and break the same checkers on the same traces.
+
+## A span that may come twice
+
+A further independent check read d924dcaf's change to `an_error_trace_brings_the_spans_that_the_limit_had_left_out_…`.
+The new test is stricter about loss, as it compares the spans' IDs, where equal counts could hide a missing span behind a doubled one.
+It is **weaker about copies**: the old one demanded 5,010 spans, and the new one passes with 10,020, though only the spans that were exported before can have a reason to come again.
+The manual allows those copies, but the old test described a better product, in which the backend gets none without a fault. So this is a changed promise, and no replacement that is as strict. A bound on the number of copies would keep the rest of the old demand.
+
+## A cluster that does not start again
+
+In `lab/checks/tests/features`, a cluster that refuses to start after an outage used to end a case without a verdict. It now breaks the case, which is stricter, so that FE1's known halt can be listed.
