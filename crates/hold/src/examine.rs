@@ -52,19 +52,21 @@ pub struct Examined {
 pub struct Delay {
     /// The longest such time.
     pub millis: u64,
-    /// When the span arrived that announced the one with that delay.
+    /// When that time began.
     pub announced_at_millis: u64,
     /// The longest that is also due to the spans themselves, since one has ended so much later than the other by its own times.
     pub own_millis: u64,
 }
 
 impl Delay {
-    fn of(child: &Outline, parent: &Outline) -> Self {
+    /// The delay of `child`, which counts from the arrival of its `parent`, but not from before `earliest_millis`.
+    fn of(child: &Outline, parent: &Outline, earliest_millis: u64) -> Self {
         let Some((arrival_millis, announced_at_millis)) =
             child.arrival_millis.zip(parent.arrival_millis)
         else {
             return Self::default();
         };
+        let announced_at_millis = announced_at_millis.max(earliest_millis);
         let millis = arrival_millis.saturating_sub(announced_at_millis);
         let outlived_millis = child.times.1.saturating_sub(parent.times.1) / 1_000_000;
         Self { millis, announced_at_millis, own_millis: millis.min(outlived_millis) }
@@ -171,19 +173,25 @@ pub fn examine(
 #[derive(Clone, Copy, Default)]
 struct Children {
     exist: bool,
-    /// Set if one is a [follow-up](Outline::is_follow_up_of).
+    /// These are set if one is a [follow-up](Outline::is_follow_up_of). This is the longest delay of any.
     delay: Option<Delay>,
+    /// For how long the trace would have waited for a follow-up. The first one ends that wait, and none is needed before the
+    /// trace's first error.
+    wait: Option<Delay>,
 }
 
 impl Children {
     fn of_each(spans: &Sorted) -> Vec<Self> {
         let mut all = vec![Self::default(); spans.len()];
+        let errors = spans.iter().filter(|it| it.is_error);
+        let failed_at_millis = errors.filter_map(|it| it.arrival_millis).min().unwrap_or(0);
         for (child, place) in spans.iter().filter_map(|it| Some((it, it.parent_place()?))) {
             let (parent, children) = (&spans[place], &mut all[place]);
             children.exist = true;
             if child.is_follow_up_of(parent) {
-                children.delay =
-                    Some(children.delay.unwrap_or_default().and(Delay::of(child, parent)));
+                let [delay, wait] = [0, failed_at_millis].map(|it| Delay::of(child, parent, it));
+                children.delay = Some(children.delay.unwrap_or_default().and(delay));
+                children.wait = children.wait.into_iter().chain([wait]).min_by_key(|it| it.millis);
             }
         }
         all
@@ -282,7 +290,8 @@ impl<'a> Ends<'a> {
         let interceptions = exit.interceptions(self.verdicts);
         // The peer's verdict says whether the span usually comes. This signature only learns whether to wait, so it counts as usual.
         self.answers.extend(interceptions.zip(Some(1)));
-        if let Some(delay) = children.delay.filter(|it| it.millis > 0 && kind.is_implied()) {
+        let delay = if kind == ExitKind::HandedOver { children.wait } else { children.delay };
+        if let Some(delay) = delay.filter(|it| it.millis > 0 && kind.is_implied()) {
             for signature in [signature].into_iter().chain(interceptions) {
                 let longest = self.found.delays.entry(signature).or_default();
                 *longest = longest.and(delay);

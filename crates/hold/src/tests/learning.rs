@@ -210,6 +210,22 @@ fn only_a_child_that_is_exported_apart_from_its_parent_can_be_late() {
 }
 
 #[test]
+fn a_follow_up_is_late_only_by_the_time_for_which_its_trace_would_have_waited() {
+    let delays = |others: &[(SpanFacts<'static>, u64)]| {
+        let all = [(span(1, 0, Internal), 100)].into_iter().chain(others.iter().cloned());
+        let outlines = all.map(|(it, at)| it.outline(Service::default(), &[]).arrived_at(Some(at)));
+        let delays = examine(Vec::from_iter(outlines), |_| false, &Verdicts::NONE).delays;
+        Vec::from_iter(delays.into_values().map(|it| it.millis))
+    };
+    let failed = |span| SpanFacts { is_error: true, ..span };
+    let (late, prompt) = ((span(2, 1, Server), 9_100), (span(3, 1, Server), 300));
+    assert_eq!(delays(&[late.clone(), (failed(span(3, 1, Internal)), 50)]), [9_000]);
+    assert_eq!(delays(&[late.clone(), prompt]), [200], "the first follow-up ends the wait");
+    assert_eq!(delays(&[late, (failed(span(3, 1, Internal)), 8_100)]), [1_000]);
+    assert_eq!(delays(&[(failed(span(2, 1, Server)), 9_100)]), [0; 0], "it is the first error");
+}
+
+#[test]
 fn a_nested_request_does_not_make_its_silent_peer_seem_to_send_spans() {
     let call = |number, parent| {
         with(

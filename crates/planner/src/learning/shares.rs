@@ -69,9 +69,14 @@ impl Recent {
     /// about one in ten would pass three quarters by chance. So for a follow-up, the share must be three standard deviations above
     /// that of `quarters` in four.
     fn show_as_usual(self, awaited: Awaited, quarters: u64) -> bool {
+        self.usually_have() && (awaited != Awaited::FollowUp || self.exceed(quarters, 6))
+    }
+
+    /// Whether their share is so many `half_deviations` above that of `quarters` in four.
+    fn exceed(self, quarters: u64, half_deviations: u128) -> bool {
         let excess = u128::from((4 * self.answered).saturating_sub(quarters * self.traces));
         let variance = u128::from(quarters * (4 - quarters) * ONE_TRACE) * u128::from(self.traces);
-        self.usually_have() && (awaited != Awaited::FollowUp || excess.pow(2) > 9 * variance)
+        4 * excess.pow(2) > half_deviations.pow(2) * variance
     }
 
     /// The same for traces of the sample. Those are soon many, so chance matters only at first, and ten in a row will do.
@@ -83,9 +88,11 @@ impl Recent {
         self.answered >= RECENT / 4 && 4 * self.answered >= self.traces
     }
 
-    /// Whether a quarter of the traces that were released without the span have got it in a late record.
+    /// Whether a quarter of the traces that were released without the span have got it in a late record. The wait that follows
+    /// lasts until that share has halved, so it must be clear of chance.
     pub fn often_gain_late(self) -> bool {
-        Self::new(self.traces - self.answered + self.late, self.late).often_have()
+        let lacking = Self::new(self.traces - self.answered + self.late, self.late);
+        lacking.often_have() && lacking.exceed(1, 3)
     }
 
     /// Whether an eighth of the traces that would lack the span without a wait still get it.

@@ -367,6 +367,16 @@ fn a_follow_up_that_most_failing_traces_have_is_awaited_before_it_is_surely_usua
     assert_eq!([9, 8].map(|it| work.release_promptly(10, it)), [Some(Verdict::Slow); 2]);
 }
 
+#[test]
+fn a_follow_up_is_not_awaited_for_a_quarter_of_late_records_that_may_be_chance() {
+    let verdict = |(traces, late)| {
+        let mut work = Lessons::new(Awaited::FollowUp);
+        work.release(traces, 0);
+        work.answer_late(late) == Some(Verdict::Slow)
+    };
+    assert_eq!([(40, 11), (8, 8), (400, 120)].map(verdict), [false, true, true]);
+}
+
 /// Four traces in ten have the follow-up. It is late for a while, and then in one trace of a hundred.
 #[test]
 fn a_follow_up_is_no_longer_awaited_once_waiting_brings_few() {
