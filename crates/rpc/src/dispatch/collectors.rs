@@ -14,11 +14,13 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
+use tracing::info;
 
 use super::lost_source;
-use super::peers::{CallStatus, Patience, Peers, Witnesses};
+use super::outliers::Outliers;
+use super::peers::{CallStatus, Patience, Peers, Witnesses, last_if};
 use super::placement::{NodeKey, Placement, Readable};
-use crate::protocol::{Answer, Call, CallError, Node};
+use crate::protocol::{Answer, Call, CallError, Node, Priority};
 use crate::watchdog::Step;
 
 /// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
@@ -36,6 +38,7 @@ pub struct Collectors {
     pub(super) manifest: Arc<Manifest>,
     /// When the source was last found unavailable, and why.
     last_failure: Mutex<Option<(Instant, String)>>,
+    outliers: Mutex<Outliers>,
 }
 
 /// What decides the order in which collectors are asked.
@@ -72,7 +75,8 @@ impl Collectors {
         let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
         peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
         let places = placement.keys.iter().copied().zip(0..).collect();
-        Self { peers, placement, places, manifest, last_failure: Mutex::default() }
+        let outliers = Outliers::new(readable.len()).into();
+        Self { peers, placement, places, manifest, last_failure: Mutex::default(), outliers }
     }
 
     /// The list that replaces this one. It keeps what is known of the health of those `collectors` that stay.
@@ -164,7 +168,32 @@ impl Collectors {
         }
     }
 
-    fn order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
+    /// The order in which collectors are asked for `route` while none is a suspect.
+    fn order(&self, route: Route) -> impl Iterator<Item = usize> + Send {
+        last_if(self.usual_order(route), |node| self.is_outlier(node))
+    }
+
+    fn is_outlier(&self, node: usize) -> bool {
+        self.outliers.lock().unwrap().contains(node)
+    }
+
+    /// Notes that a `call` which went to `node` first `took` so long. Collectors with copies of their own are not compared, as the
+    /// quicker one may be behind.
+    fn time_call(&self, node: usize, call: &Call, took: Duration) {
+        let is_work = matches!(call, Call::Index(_)) || call.priority() == Priority::Work;
+        if is_work
+            && self.peers.share_their_streams
+            && let Some(time) = self.outliers.lock().unwrap().record(node, took)
+        {
+            let place = self.peers.place_of(node);
+            info!(
+                peer = node,
+                "collector {node} is asked last for {time:?}, as it is far slower than the others{place}"
+            );
+        }
+    }
+
+    fn usual_order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
         if let Route::Index(stream, turn) = route {
             return Box::new(self.placement.for_indexing(stream, turn));
         }
@@ -191,7 +220,8 @@ impl Collectors {
     /// first, and the group of streams whose collectors would stand in for it.
     pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
         let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
-        let preferred = self.preferred(route).0.filter(is_healthy);
+        let preferred =
+            self.preferred(route).0.filter(|it| is_healthy(it) && !self.is_outlier(*it));
         let first = preferred.or_else(|| self.order(route).find(is_healthy));
         (first, self.placement.group(route.stream()))
     }
@@ -254,9 +284,12 @@ impl Collectors {
             }
             on_delay(failure);
         };
-        self.peers
-            .ask_with(self.order(route), call, Patience::default(), witnesses, on_status)
-            .await
+        let (started, (first, _)) = (Instant::now(), self.destination(route));
+        let order = self.order(route);
+        let answer =
+            self.peers.ask_with(order, call, Patience::default(), witnesses, on_status).await?;
+        first.inspect(|&node| self.time_call(node, call, started.elapsed()));
+        Ok(answer)
     }
 
     /// What an `error` of [`Self::ask_each`] means for the step.

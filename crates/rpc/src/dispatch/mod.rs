@@ -6,6 +6,7 @@
 mod collectors;
 mod copies;
 mod lost_source;
+mod outliers;
 mod peers;
 mod placement;
 
