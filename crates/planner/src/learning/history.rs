@@ -89,6 +89,11 @@ impl History {
         };
         let was_late =
             verdict == Verdict::Slow || (verdict, awaited) == (Verdict::Usual, Awaited::FollowUp);
+        // The late records that come first are of traces that an earlier leader has counted, and has found not worth a wait.
+        let failing = match (awaited, verdict) {
+            (Awaited::FollowUp, Verdict::Answered(_)) => Recent::new(RECENT, 0),
+            _ => Recent::new(traces, answered),
+        };
         let level = if verdict == Verdict::Lossy { 2 * ENOUGH } else { 0 };
         Self {
             released: Recent::new(traces, answered),
@@ -98,7 +103,7 @@ impl History {
                 Recent::new(answered, answered)
             },
             sampled_streak: Streak::default(),
-            failing: FailingTraces::of(Recent::new(traces, answered)),
+            failing: FailingTraces::of(failing),
             drawn: if verdict == Verdict::Excused { Draw::CONFIRMING_WEIGHT } else { 0 },
             most: (verdict.answers(), now),
             has_reply: verdict.excuses(),

@@ -377,6 +377,16 @@ fn a_follow_up_is_not_awaited_for_a_quarter_of_late_records_that_may_be_chance()
     assert_eq!([(40, 11), (8, 8), (400, 120)].map(verdict), [false, true, true]);
 }
 
+#[test]
+fn a_new_leader_does_not_count_late_records_against_only_the_traces_that_it_has_seen() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.release(100, 0);
+    assert_eq!([work.answer_late(10), work.hand_over()], [Some(Verdict::Answered(1)); 2]);
+    work.release(20, 0);
+    assert_eq!(work.answer_late(9), Some(Verdict::Answered(1)));
+    assert_eq!(work.answer_late(11), Some(Verdict::Slow));
+}
+
 /// Four traces in ten have the follow-up. It is late for a while, and then in one trace of a hundred.
 #[test]
 fn a_follow_up_is_no_longer_awaited_once_waiting_brings_few() {
