@@ -17,7 +17,7 @@ The machine had 32 cores and a load average of 75 to 155. So a long wait counts 
 | FE18 | On a bucket of 100 ms with nodes of 64MiB, the cluster falls further behind with each single fault, and traces waited 66, 105 and 69 s | `time-slow-bucket` | 8.8 and 9.2 s |
 | FE19 | With retention, a new page's groups count fewer traces than the store has: 253 for 257, and 306 for 308 | `page-retention` | Held |
 
-FE11 to FE13 came from reading the code, and each passes without its trigger. `etg show` named FE14's cause in `time-split`. Elsewhere that cause is inferred from waits that are just a hold long.
+FE18's plans show that indexing lags, from a collector's restart on. FE11 to FE13 came from reading the code, and each passes without its trigger. `etg show` named FE14's cause in `time-split`. Elsewhere that cause is inferred from waits that are just a hold long.
 
 **Wrong guesses.** One copy of an old request does not set off FE17, and its trigger was not isolated. The check's senders name no SDK, and send copies through each other's connections, which real ones do not. So the rule may work as documented, and the check be at fault.
 In `planner/src/overdue.rs`, a Collector counts as stuck only while it has been unheard for 12 to 20 s, on a clock that can jump. But a pause of all collectors across that time left every trace whole (`steady.py second=stall`).
@@ -31,10 +31,10 @@ Every span is recorded, and compared with the store and with each arrival at the
 | Script | Runs with faults | In each | Longest waits without a fault |
 |---|---|---|---|
 | `early.py` | 5 | About 650 traces that pause, grow, lose their root or have 3,000 spans | 8.0 s when quiet, and 16.9 s between pieces |
-| `keep.py` | 7, of which one failed | About 300 failing traces, and 900 to 1,300 that were kept by ID, on the page, by a condition or by a link | 4.9 s after a request, and 1.2 s after a link |
+| `keep.py` | 11, of which 3 failed | About 300 failing traces, and 900 to 1,300 that were kept by ID, on the page, by a condition or by a link | 4.9 s after a request, and 1.2 s after a link |
 
-In the run that failed, with Collectors, 3 traces were never output and 1 was kept without a request. Its log was lost, so that is not traced.
-The script took a Collector's acknowledgement for a span's entry, which would explain both if they were asked for by `--where --since`. It now asks so only with direct senders.
+Three of five runs with Collectors failed: 4 traces were never output, and 4 were kept without a request. One log was lost. In the other two, all four such traces could only have been asked for by `--where --since`, and began within 1.2 s after a machine was paused or cut off.
+The script took a Collector's acknowledgement for a span's entry, which is wrong just then. Their times of entry were not looked up. It now asks by a condition, and judges the IDs that the command names, only with direct senders. That change has had no second reading, and the case has not run since.
 In all other runs no span was missing, changed or needlessly doubled. Without `--early` and without `--follow-links`, the scripts named 118 late traces and 460 that were never output.
 
 The first two runs of `keep.py` without faults broke the 15 s, with up to 93 s. Their writes to the bucket took over 8 s, as the check's own readers shared the slow proxy that makes its faults. They now bypass it.
