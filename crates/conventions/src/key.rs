@@ -1,6 +1,6 @@
 //! The names of attributes that mean the same.
 
-/// Declares [`Key`] from one line for each meaning. A `match` on a name needs the names as literals.
+/// Declares [`Key`] from one line for each meaning. The names are literals, so that comparing with them needs no call.
 macro_rules! keys {
     ($($(#[$doc:meta])* $key:ident: $($name:literal)|+,)*) => {
         /// The meaning of an attribute.
@@ -15,10 +15,11 @@ macro_rules! keys {
             /// The meaning of the attribute with this `name`, if the table has it.
             #[inline]
             pub fn of(name: &[u8]) -> Option<Self> {
-                match name {
-                    $($($name)|+ => Some(Self::$key),)*
-                    _ => None,
-                }
+                // A `match` would branch on every byte. These become one branch on the length, and comparisons of whole words.
+                $(if $(name == $name)||+ {
+                    return Some(Self::$key);
+                })*
+                None
             }
 
             /// All its names. The current one comes first.

@@ -8,6 +8,8 @@
 //!
 //! One span may cover several attempts. So a failure to connect counts only if nothing says that another attempt got further.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use regex::bytes::{Regex, RegexBuilder};
@@ -63,6 +65,54 @@ static STATUS: LazyLock<Regex> = LazyLock::new(|| {
     pattern(&[r"(?:^|\b(?:http|status|statuscode|code|error)\W{1,2})([45]\d\d)\b"])
 });
 
+/// Each thread remembers the [`Wording`] of so many clauses, of up to so many bytes.
+const REMEMBERED_MAX: usize = 128;
+const REMEMBERED_BYTES_MAX: usize = 256;
+
+/// The words for a deadline, for a cancellation, and for any other timeout.
+const ENDINGS: [&[&str]; 3] = [&["deadline"], &["cancel", "aborterror"], &["timeout", "timedout"]];
+
+/// What one clause says, whatever the peer is called.
+#[derive(Clone, Copy)]
+struct Wording {
+    /// Which of the [`ENDINGS`] it has. They may yet be part of the peer's name.
+    endings: [bool; 3],
+    has_timed_out: bool,
+    is_connecting: bool,
+    is_unreachable: bool,
+    is_connected: bool,
+    status: Option<i64>,
+}
+
+impl Wording {
+    /// The searches take longer than all else that is done with a span, and in an incident most calls fail with the same few words.
+    fn of(clause: &[u8]) -> Self {
+        thread_local!(static REMEMBERED: RefCell<BTreeMap<Box<[u8]>, Wording>> = RefCell::default());
+        if clause.len() > REMEMBERED_BYTES_MAX {
+            return Self::search(clause);
+        }
+        REMEMBERED.with_borrow_mut(|remembered| {
+            if let Some(&wording) = remembered.get(clause) {
+                return wording;
+            } else if remembered.len() >= REMEMBERED_MAX {
+                remembered.clear();
+            }
+            *remembered.entry(clause.into()).or_insert(Self::search(clause))
+        })
+    }
+
+    fn search(clause: &[u8]) -> Self {
+        Self {
+            endings: ENDINGS.map(|words| has_one_of(clause, words)),
+            has_timed_out: has_one_of(clause, &["timed out"]),
+            is_connecting: CONNECTING.is_match(clause),
+            is_unreachable: UNREACHABLE.is_match(clause),
+            is_connected: CONNECTED.is_match(clause),
+            status: STATUS.captures(clause).and_then(|it| crate::Value::Text(&it[1]).integer()),
+        }
+    }
+}
+
 /// What the reasons of one call say together. Their order does not matter.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Reasons {
@@ -90,26 +140,25 @@ impl Reasons {
     }
 
     fn read_clause(&mut self, clause: &[u8], peer: &[&[u8]]) {
+        let Wording { endings, has_timed_out, is_connecting, is_unreachable, is_connected, status } =
+            Wording::of(clause);
         let has = |words| words_of(clause).any(|it| has_one_of(it, words) && !is_name_of(peer, it));
-        let (has_deadline, has_cancellation) = (has(&["deadline"]), has(&["cancel", "aborterror"]));
-        let has_timeout =
-            has_deadline || has(&["timeout", "timedout"]) || has_one_of(clause, &["timed out"]);
+        let [has_deadline, has_cancellation, has_other_timeout] =
+            std::array::from_fn(|kind| endings[kind] && has(ENDINGS[kind]));
+        let has_timeout = has_deadline || has_other_timeout || has_timed_out;
         self.has_timeout |= has_timeout;
         self.has_cancellation |= has_cancellation;
 
-        let (is_connecting, is_unreachable) =
-            (CONNECTING.is_match(clause), UNREACHABLE.is_match(clause));
         self.was_connecting |= is_connecting;
         self.was_unreachable |= is_unreachable;
-        self.may_have_connected |= CONNECTED.is_match(clause);
+        self.may_have_connected |= is_connected;
         if !is_connecting {
             // The name of a type has no blank, and is often more general than the message beside it.
             let is_sentence = clause.contains(&b' ');
             self.has_given_up_somewhere |= has_timeout || has_cancellation;
             self.may_have_connected |= is_sentence && (has_deadline || has_cancellation);
         }
-        let quoted = STATUS.captures(clause).and_then(|it| crate::Value::Text(&it[1]).integer());
-        self.status = self.status.max(quoted);
+        self.status = self.status.max(status);
     }
 
     /// Whether they say that no attempt has connected.
@@ -210,6 +259,21 @@ mod tests {
             "context deadline exceeded (last error: connection refused)",
         ] {
             assert!(!read(texts).never_connected(), "{texts}");
+        }
+    }
+
+    #[test]
+    fn a_remembered_clause_is_still_read_against_each_peer() {
+        for _ in 0..2 {
+            for (peer, is_cancellation) in [("stock", true), ("cancellations", false)] {
+                let mut reasons = Reasons::default();
+                reasons.read(b"cancellations did not reply", &[peer.as_bytes()]);
+                assert_eq!(reasons.has_cancellation, is_cancellation, "{peer}");
+            }
+            // These push that clause out of the memory.
+            for order in 0..2 * REMEMBERED_MAX {
+                assert_eq!(read(&format!("HTTP 503 for order {order}")).status, Some(503));
+            }
         }
     }
 

@@ -212,6 +212,17 @@ pub(crate) fn is_silent_at((name, port): (&str, Option<i64>), silent_peers: &[St
 
 /// Whether `name` is `pattern` in upper or lower case, with any text for each `*`.
 fn matches(pattern: &[u8], name: &[u8]) -> bool {
+    // Most names differ from a pattern at one of its ends.
+    let may_be = |own: Option<&u8>, other: Option<&u8>| match own.zip(other) {
+        Some((own, other)) => *own == b'*' || own.eq_ignore_ascii_case(other),
+        None => true,
+    };
+    may_be(pattern.first(), name.first())
+        && may_be(pattern.last(), name.last())
+        && matches_piece_by_piece(pattern, name)
+}
+
+fn matches_piece_by_piece(pattern: &[u8], name: &[u8]) -> bool {
     let mut pieces = pattern.split(|&it| it == b'*');
     let (first, last) = (pieces.next().unwrap_or_default(), pieces.next_back());
     let Some(last) = last else { return name.eq_ignore_ascii_case(first) };
