@@ -69,6 +69,7 @@ impl<'a> Reply<'a> {
             self.add_lines(slice as u32, &found, cached, reader).await
         } else {
             let found = index.find_in_records(lines, self.filter, self.pull.shard);
+            self.reserve(found.len(), cached, self.pull.slices.len() - slice);
             self.add_records(slice as u32, &found, cached, reader, later).await
         };
         added.inspect_err(|_| {
@@ -76,6 +77,20 @@ impl<'a> Reply<'a> {
             self.places.truncate(places);
             (self.bytes, self.resume) = (bytes, None);
         })
+    }
+
+    /// Makes room for so many `spans` of `cached`, and for as many of each of the `slices_left`, which include that one. A buffer that
+    /// doubles its way up to megabytes is copied several times, mostly to pages that the kernel must first clear.
+    fn reserve(&mut self, spans: usize, cached: &CachedBlock, slices_left: usize) {
+        /// The resource of a wanted span is often sent for it alone, and is about twice as large.
+        const CONTEXT_FACTOR: u64 = 3;
+        let counts = cached.block.counts;
+        let bytes =
+            spans.saturating_mul((CONTEXT_FACTOR * counts.bytes / counts.spans.max(1)) as _);
+        if self.pieces.capacity() - self.pieces.len() < bytes {
+            let room = self.bytes_max.saturating_sub(self.pieces.len());
+            self.pieces.reserve_exact(bytes.saturating_mul(slices_left).min(room));
+        }
     }
 
     /// Which bytes of the next piece, which has so many and lies at `place`, go into the reply. If the reply

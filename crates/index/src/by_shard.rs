@@ -83,10 +83,36 @@ impl BlockIndex {
     ) -> Vec<(u32, usize)> {
         let Some(shard) = shard else { return self.find(lines, filter).collect() };
         let (entries, numbers) = (self.entries_in(lines), self.entries_of(shard));
-        let is_wanted = |&n: &usize| entries.contains(&n) && filter.passes(self.fingerprints[n]);
-        let mut found = Vec::from_iter(numbers.iter().map(|&it| it as usize).filter(is_wanted));
+        let (mut found, mut record) = (self.passing(&numbers, filter), 0);
+        found.retain(|&it| entries.contains(&(it as usize)));
         found.sort_unstable();
-        found.into_iter().map(|number| (self.record_of(number) as u32, number)).collect()
+        let with_record = |number: u32| {
+            if self.records[record].entries_end <= number {
+                record = self.record_of(number as usize);
+            }
+            (record as u32, number as usize)
+        };
+        found.into_iter().map(with_record).collect()
+    }
+
+    /// Those of the entries with these `numbers` that pass `filter`. The entries of one trace should be neighbours.
+    ///
+    /// A block was last read seconds ago, so most lookups miss the processor's cache. They are all made first, in a loop without a
+    /// branch that waits for any, and so overlap.
+    fn passing(&self, numbers: &[u32], filter: &Filter) -> Vec<u32> {
+        const GROUP: usize = 256;
+        let (mut found, mut fingerprints) = (Vec::new(), Vec::with_capacity(GROUP));
+        for mut group in numbers.chunks(GROUP) {
+            fingerprints.clear();
+            fingerprints.extend(group.iter().map(|&it| self.fingerprints[it as usize]));
+            for same in fingerprints.chunk_by(|a, b| a == b) {
+                let trace = group.split_off(..same.len()).expect("each has a fingerprint");
+                if filter.passes(same[0]) {
+                    found.extend_from_slice(trace);
+                }
+            }
+        }
+        found
     }
 
     /// Tells of each entry whether its record has a span that ended before `old_millis`.
@@ -96,5 +122,35 @@ impl BlockIndex {
         };
         let has_any = (0..self.records.len()).any(is_old);
         move |number| has_any && is_old(self.record_of(number as usize))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use etg_span::{Secret, TraceId};
+    use etg_stream::Framing;
+
+    use super::*;
+    use crate::{Entry, EntryHash, RecordIndex};
+
+    #[test]
+    fn a_shard_finds_the_entries_that_a_scan_finds_of_it() {
+        let key = |trace: u32| TraceId::new((1 + trace % 400).into(), 32).key(Secret(7));
+        let mut index = BlockIndex::new(Format::OtlpProto, Secret(7), Framing::LineStart);
+        for spans in [0, 700, 1, 0, 0, 900, 30] {
+            let entry = |span: u32| Entry { key: key(span * 7 / 3), hash: EntryHash(4) };
+            let entries = (0..spans).map(entry).collect();
+            index.push_indexed(RecordIndex { entries, ..RecordIndex::default() }, 10);
+        }
+        let wanted = (0..400).step_by(3).map(|it| key(it).fingerprint());
+        let filter = Filter::decode(&Filter::encode(u32::BITS, wanted)).unwrap();
+        for (lines, count) in [(0..7, 1), (0..7, 3), (2..6, 2), (6..7, 1)] {
+            for shard in (0..count).map(|index| ShardOf { index, count }) {
+                let scanned = index.find(&lines, &filter).filter(|it| shard.has(index.key(it.1)));
+                let scanned = Vec::from_iter(scanned);
+                assert!(!scanned.is_empty());
+                assert_eq!(index.find_in_records(&lines, &filter, Some(shard)), scanned);
+            }
+        }
     }
 }

@@ -1,5 +1,6 @@
 //! Calls to a node at an address.
 
+use std::cell::RefCell;
 use std::error::Error;
 use std::sync::Mutex;
 use std::time::Duration;
@@ -9,6 +10,7 @@ use etg_core::DecodeError;
 use tokio::sync::watch;
 use tonic::transport::{Channel, Endpoint, Error as TransportError};
 use tonic::{Code, Request, TimeoutExpired};
+use zstd::bulk::Decompressor;
 
 use super::dialer::Dialer;
 use super::places::Places;
@@ -27,6 +29,11 @@ const FRAME_BYTES_MAX: u32 = 256 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEPALIVE_TIMEOUT: Duration = Duration::from_secs(5);
+
+thread_local! {
+    /// Making a decompressor takes as long as decompressing a small reply.
+    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
 
 /// A node at an address. It is connected on first use, and again whenever that is needed.
 pub struct Remote {
@@ -148,7 +155,8 @@ impl Node for Remote {
             spans.pieces = match MESSAGE_BYTES_MAX.min(decompressed_bytes as usize) {
                 0 => items,
                 bytes => {
-                    zstd::bulk::decompress(&items, bytes).map_err(|_| DecodeError("reply"))?.into()
+                    let pieces = DECOMPRESSOR.with_borrow_mut(|it| it.decompress(&items, bytes));
+                    pieces.map_err(|_| DecodeError("reply"))?.into()
                 }
             };
         }
