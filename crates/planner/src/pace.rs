@@ -26,6 +26,10 @@ const BUDGET_BYTES_MIN: u64 = 64 << 20;
 const UNGROUPED_DIVISOR: usize = 1024;
 /// About what such a block takes in one table.
 const UNOWNED_BLOCK_BYTES: u64 = 500;
+/// The smallest budget has room for so many tables, and a larger one for another in so many further bytes. Each takes about half a
+/// megabyte that no limit divides, and a quarter of a budget is slack.
+const TABLES_OF_SMALLEST_BUDGET: u64 = 16;
+const BUDGET_BYTES_PER_TABLE: u64 = 2 << 20;
 
 /// The planner's sizes and intervals. Only the simulator and tests use other than the defaults.
 #[derive(Clone, Copy, Debug)]
@@ -55,6 +59,9 @@ pub struct Pace {
     /// With a reach in time, about so many blocks may wait to be owned, counted once for each shard. An assembler may
     /// have to stand in for all others. Beyond that the streams are indexed less often, so traces wait longer.
     pub unowned_blocks_max: u64,
+    /// The table gets no more shards than this, unless [`Self::shards_min`] asks for them. An assembler may have to stand in for
+    /// all others, and must then have the memory for all their tables. Any further assemblers are spares.
+    pub tables_max: u64,
     /// How many summaries of blocks the planner keeps, over all streams. Beyond that they are merged, so windows read a little more.
     pub summaries_max: usize,
     /// A window gets a shard for about this much output, while there are assemblers to take them.
@@ -93,6 +100,7 @@ impl Default for Pace {
             error_bytes_max: 16 << 20,
             rows_max: u64::MAX,
             unowned_blocks_max: u64::MAX,
+            tables_max: u64::MAX,
             summaries_max: SUMMARIES_MAX,
             shard_bytes: 32 << 20,
             shard_spans_per_second: 250_000,
@@ -111,9 +119,10 @@ impl Pace {
     /// The defaults, for a planner in a process with a memory budget of `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
         let defaults = Self::default();
-        let unowned_bytes = UNOWNED_BYTES_MIN + memory_bytes.saturating_sub(BUDGET_BYTES_MIN) / 8;
+        let further_bytes = memory_bytes.saturating_sub(BUDGET_BYTES_MIN);
         Self {
-            unowned_blocks_max: unowned_bytes / UNOWNED_BLOCK_BYTES,
+            unowned_blocks_max: (UNOWNED_BYTES_MIN + further_bytes / 8) / UNOWNED_BLOCK_BYTES,
+            tables_max: TABLES_OF_SMALLEST_BUDGET + further_bytes / BUDGET_BYTES_PER_TABLE,
             summaries_max: SUMMARIES_MAX
                 .min((memory_bytes / SUMMARIES_DIVISOR) as usize / size_of::<Summary>()),
             error_bytes_max: defaults.error_bytes_max.min((memory_bytes / 32) as usize),
@@ -128,6 +137,17 @@ impl Pace {
         error_bytes > self.error_bytes_max / UNGROUPED_DIVISOR
     }
 
+    /// The most shards that the table gets on so many `assemblers`.
+    pub(super) fn shards_max(&self, assemblers: usize) -> u64 {
+        (assemblers as u64 * u64::from(self.threads))
+            .min(self.tables_max.max(self.shards_min.into()))
+    }
+
+    /// How many of so many `assemblers` can have a shard at once.
+    pub(super) fn usable(&self, assemblers: usize) -> u64 {
+        self.shards_max(assemblers).min(assemblers as u64)
+    }
+
     /// This pace, fitted to the table of traces on so many `assemblers`. A window admits whole plans, so the errors of a full
     /// plan, which take a quarter of `error_bytes_max`, must be no more than half of the rows that fit.
     pub(super) fn for_table(self, assemblers: usize) -> Self {
@@ -138,7 +158,8 @@ impl Pace {
             ),
         };
         let rows_max = self.rows_max.min((error_bytes_max / PLANNED_BYTES_PER_ROW) as u64);
-        let fitting = self.rows_max.saturating_mul((2 * assemblers * ErrorSpan::BYTES_MAX) as u64);
+        let fitting =
+            self.rows_max.saturating_mul(2 * self.usable(assemblers) * ErrorSpan::BYTES_MAX as u64);
         Self {
             rows_max,
 
@@ -151,6 +172,14 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn there_are_no_more_shards_than_one_assembler_has_the_memory_for_unless_more_are_asked_for() {
+        let smallest = Pace::within(64 << 20);
+        assert_eq!([2, 16, 48].map(|it| smallest.shards_max(it)), [2, 16, 16]);
+        assert_eq!(Pace { shards_min: 24, ..smallest }.shards_max(48), 24);
+        assert_eq!(Pace { threads: 4, ..Pace::within(512_000_000) }.shards_max(48), 192);
+    }
 
     #[test]
     fn the_rows_of_two_full_plans_fit_the_smallest_assemblers() {

@@ -77,8 +77,9 @@ impl Planner {
         let pace = &self.setup.pace;
         let by_threads =
             self.shards_max().saturating_mul(pace.shard_spans_per_second) / (2 * SPANS_PER_OUTPUT);
-        by_threads
-            .min(pace.rows_max.saturating_mul(self.setup.assemblers as u64) / ROWS_PER_SPAN_RATE)
+        by_threads.min(
+            pace.rows_max.saturating_mul(pace.usable(self.setup.assemblers)) / ROWS_PER_SPAN_RATE,
+        )
     }
 
     /// The [`TablePlan::shedding`](etg_core::TablePlan::shedding) of the next window.
@@ -136,7 +137,7 @@ impl Planner {
     fn assured_share(&self, spans: u64, errors: u64) -> f64 {
         let (pace, wanted) = (&self.setup.pace, self.trigger_ratio.of(spans));
         // A row lasts about two reaches.
-        let rows = pace.rows_max.saturating_mul(self.setup.assemblers as u64 * 1_000)
+        let rows = pace.rows_max.saturating_mul(pace.usable(self.setup.assemblers) * 1_000)
             / (2 * self.reach_millis()).max(1);
         // However many traces fail, some healthy ones are kept to compare them with.
         let share = |room: u64, taken: u64, wanted: u64| {
