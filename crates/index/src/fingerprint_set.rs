@@ -63,15 +63,6 @@ impl FingerprintSet {
         self.words[word] & mask == mask
     }
 
-    /// Whether any of the `sets`, which all keep the same number of bits, [may contain](Self::may_contain) `fingerprint`.
-    #[inline]
-    pub fn any_may_contain(sets: &[&Self], fingerprint: Fingerprint) -> bool {
-        let Some(first) = sets.first() else { return false };
-        debug_assert!(sets.iter().all(|it| it.bits == first.bits));
-        let (kept, mask) = first.kept_and_mask(fingerprint);
-        sets.iter().fold(false, |any, set| any | (set.words[set.word_of(kept)] & mask == mask))
-    }
-
     /// All that was inserted, unless that was too much to list.
     pub fn listed(&self) -> Option<&[Fingerprint]> {
         self.listed.as_deref()
@@ -97,21 +88,10 @@ impl FingerprintSet {
 
     #[inline]
     fn place(&self, fingerprint: Fingerprint) -> (usize, u64) {
-        let (kept, mask) = self.kept_and_mask(fingerprint);
-        (self.word_of(kept), mask)
-    }
-
-    #[inline]
-    fn word_of(&self, kept: u64) -> usize {
-        ((kept * self.words.len() as u64) >> 32) as usize
-    }
-
-    #[inline]
-    fn kept_and_mask(&self, fingerprint: Fingerprint) -> (u64, u64) {
         let kept = u64::from(fingerprint.0 & u32::MAX << (32 - self.bits));
         let mixed = kept.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let mask = (1..=BITS_SET).fold(0, |mask, n| mask | 1 << (mixed >> (64 - 6 * n) & 63));
-        (kept, mask)
+        (((kept * self.words.len() as u64) >> 32) as usize, mask)
     }
 }
 

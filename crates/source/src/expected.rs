@@ -82,8 +82,11 @@ impl Expected {
 
     /// For each of `traces`, whether it may be expected. No lookup waits for the one before, so their cache misses overlap.
     pub fn which_of(&self, traces: &[Fingerprint]) -> Vec<bool> {
-        let sets = Vec::from_iter(self.generations.iter().map(|it| &it.set));
-        traces.iter().map(|&it| FingerprintSet::any_may_contain(&sets, it)).collect()
+        let mut found = vec![false; traces.len()];
+        for Generation { set, .. } in &self.generations {
+            found.iter_mut().zip(traces).for_each(|(found, &it)| *found |= set.may_contain(it));
+        }
+        found
     }
 }
 
