@@ -79,6 +79,19 @@ The second rule hides a real queue only while hardly any span enters over 6.5 s 
 - To demand that a sender has all its requests in flight was rejected on paper. The largest Collector is near that all day, and behind a balancer no receiver can see it.
 - To delete the detector was rejected too. Following senders' progress sees a queue only from 5.5 s on, when a span that its SDK has held for 5 s is long overdue.
 
+## A queue that looks like thin traffic
+
+The second rule hid more than it had to: a queue of 1.5 to 5.5 s at any sender with exports of 16 spans or fewer, which 436a3c48 awaits. It now needs all that thin traffic implies.
+
+- The SDKs' timers run as before, so some recent request has a span that is at most 0.75 s younger than the oldest usually are.
+- The sender has fewer than ten requests in flight, and its requests do not follow the answers in bursts. Thin traffic makes few requests, so the objection above does not apply.
+- No wait for that queue has begun.
+
+Letting the receiver's own debt overrule the rule was rejected on paper, as one slow write at the end of the traffic would bring the false queue back. The replay of 504 Collectors was not repeated.
+
+**The rest cannot be told apart.** Let a sender have one request in flight, and each export one span that is 5 s old and one that is 4 s old. That is what an SDK sends whose timer has held them.
+It is also what an SDK sends that exports at once into a queue of 4 s. The first is healthy traffic, which must be prompt and unmarked. In the second, no span enters later than that timer could have made it.
+
 ## Slow writes
 
 A slow write is awaited twice: time is not confirmed while it hangs, and the requests behind it get time afterwards. The second wait lasted until 0.5 s after the cut that found the write, however little it was late.

@@ -8,7 +8,7 @@
 //!   stays as it was.
 //! - SDKs hold their spans for up to 5 s. So a smaller excess shows a new queue only if every recent request has it.
 //! - A queue delays a request's oldest spans as much as its newest. If only the newest get older, and each SDK exports only a few, the
-//!   traffic has thinned out. That is no queue.
+//!   traffic may have thinned out.
 //!
 //! For example, the usual lag is 1 s, and the median has grown to 11 s. If the hosts' clocks are now set 60 s ahead, the median jumps
 //! to -49 s, and the requests still count as queued for 10 s.
@@ -179,13 +179,17 @@ impl Lag {
             .then(|| Duration::from_millis(lag_millis.abs_diff(base_millis)))
     }
 
-    /// Whether thin traffic explains the excess. Most recent requests are then sparse, and their oldest spans have come no later than
-    /// the oldest usually do. One may have a slow clock.
+    /// Whether thin traffic may explain the excess. Most recent requests are then sparse, and the SDKs' timers run as before. So some of
+    /// the oldest spans are about as old as the oldest usually are, and none is much older. One may have a slow clock.
     pub fn is_thin(&self) -> bool {
-        let overdue_millis = self.usual_millis() + self.usual_width_millis + GROWTH_MILLIS_MIN;
-        let overdue =
-            self.recent.iter().filter(|it| it.lag_millis + it.width_millis >= overdue_millis);
-        self.median(|it| it.is_sparse.into()) == 1 && overdue.count() <= 1
+        let usual_millis = self.usual_millis() + self.usual_width_millis;
+        let count_beyond = |millis| {
+            let is_beyond = |it: &&Sample| it.lag_millis + it.width_millis - usual_millis >= millis;
+            self.recent.iter().filter(is_beyond).count()
+        };
+        self.median(|it| it.is_sparse.into()) == 1
+            && count_beyond(-GROWTH_MILLIS_MIN / 2) > 0
+            && count_beyond(GROWTH_MILLIS_MIN) <= 1
     }
 
     /// How many of the recent requests have arrived `since` then.

@@ -193,3 +193,29 @@ async fn a_queue_is_awaited_in_thin_traffic_and_when_a_surge_makes_batches_narro
     let held = held_back_for_batches(true, |millis| (millis / 2, 1_000 + millis / 2)).await;
     assert!(held[42] >= 6_000 && held[59] >= 14_500, "{held:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_queue_of_sparse_exports_is_awaited_if_none_is_as_old_as_a_timer_makes_them() {
+    for width in [0, 1_000] {
+        let queue = |millis: u64| (millis / 2).min(4_000);
+        let held = held_back_for_batches(true, |it| (queue(it), width + queue(it))).await;
+        assert!(held[36] >= 3_000 && held[39..].iter().all(|&it| it >= 4_000), "{held:?}");
+    }
+}
+
+/// The ages are those of thin traffic, but the Collector has a request ready for each of the ten that are answered.
+#[tokio::test(start_paused = true)]
+async fn and_whatever_their_ages_if_their_sender_has_all_its_requests_in_flight() {
+    let (queues, pace, resources) = (SenderQueues::default(), Pace::default(), [ResourceId(1)]);
+    for millis in (0..40_000_u64).step_by(STEP_MILLIS as usize) {
+        let (now, queue) = (Instant::now(), (millis.saturating_sub(30_000) / 2).min(4_000));
+        let (newest_millis, width_millis) = (5_000_000 + millis - queue, 5_000 - queue);
+        for _ in 0..IN_FLIGHT_MAX {
+            let ends = Ends { newest_millis, width_millis, is_sparse: true };
+            queues.on_request(&pace, now, &resources, ends);
+        }
+        tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+        (0..IN_FLIGHT_MAX).for_each(|_| queues.on_answer(&pace, now..now, &resources));
+    }
+    assert_eq!(queues.look(Duration::ZERO, false).map(|it| it.elapsed().as_secs()), Some(4));
+}

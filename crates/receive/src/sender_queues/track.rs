@@ -26,7 +26,7 @@ use super::faults::Faults;
 use super::lag::{EXPORT_MILLIS, GROWTH_MILLIS_MIN, Lag, Sample, millis};
 use super::recovery::{PROBATION, Recovery};
 use super::rhythm::Rhythm;
-use super::saturation::{REPAYING_DIVISOR, Saturation, TROUBLE_MIN};
+use super::saturation::{IN_FLIGHT_MAX, REPAYING_DIVISOR, Saturation, TROUBLE_MIN};
 
 /// A sender that is busy pauses no longer between an answer and its next request.
 const GAP_MAX: Duration = Duration::from_millis(250);
@@ -121,6 +121,8 @@ pub struct Track {
     last_wait: Duration,
     /// When it last sent a request that no answer had just set free, and so had no queue.
     unblocked_at: Instant,
+    /// How many requests it had in flight at its last answer, and the most that it has had.
+    in_flight: u32,
     in_flight_max: u32,
     /// Grows while it is throttled, and is repaid like the receiver's.
     debt: Duration,
@@ -163,6 +165,7 @@ impl Track {
             is_link_bound: false,
             last_wait: Duration::ZERO,
             unblocked_at: first.arrived_at,
+            in_flight: 1,
             in_flight_max: 1,
             debt: Duration::ZERO,
             recovery: None,
@@ -208,7 +211,9 @@ impl Track {
         let is_busy = was_behind || now - self.busy_since >= RUN_MIN || self.is_throttled();
         let grown = self.lag.queued_for(self.lag.usual_millis(), was_behind).filter(|_| is_busy);
         let grown = grown.filter(|&it| was_behind || it >= self.margin);
-        let grown = grown.filter(|_| !self.lag.is_thin());
+        // Thin traffic fills no sender's requests in flight, and ends no wait that has begun.
+        let is_blocked = self.in_flight >= IN_FLIGHT_MAX || surroundings.follows_answers;
+        let grown = grown.filter(|_| self.is_owed || is_blocked || !self.lag.is_thin());
         let is_replay =
             self.doubt.is_replay(&self.lag, surroundings.prompt_millis, self.in_flight_max);
         self.is_owed = by_fault.is_some()
@@ -262,8 +267,8 @@ impl Track {
     pub fn on_answer(&mut self, upload: &Range<Instant>, now: Instant) {
         self.twin.iter_mut().for_each(|it| it.1.on_answer(upload, now));
         self.rhythm.on_answer(now);
-        let in_flight = self.lag.count_since(upload.start) as u32;
-        self.in_flight_max = self.in_flight_max.max(in_flight);
+        self.in_flight = self.lag.count_since(upload.start) as u32;
+        self.in_flight_max = self.in_flight_max.max(self.in_flight);
         let since = if self.in_flight_max > SDK_IN_FLIGHT_MAX { upload.start } else { upload.end };
         let (idle, waited) = (since - self.answered_at, now - since.max(self.answered_at));
         self.surplus = (self.surplus.saturating_sub(idle) + waited).min(SURPLUS_MAX);
