@@ -629,7 +629,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | FE7 | [With a reach in lines, a file under an unusual name brings old files back](fe7-old-rotations-are-appended.md) | fixed |
 | FE8 | [A follow-up is learned from too few traces, and holds whole ones](fe8-follow-up-learned-by-chance.md) | partly fixed |
 | FE14 | [Traces await follow-ups that no wait would have gained](fe14-follow-ups-that-no-wait-would-gain.md) | partly fixed |
-| FE9, FE10 | [A steady sender that loses only some packets is not awaited to the end](fe9-one-way-cuts-of-a-steady-sender.md) | FE9 fixed, FE10 open |
+| FE9, FE10 | [A steady sender that loses only some packets is not awaited to the end](fe9-one-way-cuts-of-a-steady-sender.md) | fixed for Collectors |
 | FE11 to FE19 | [Requests to keep that are never met, skipped files, needless holds and false halts](../check-of-early-sending-and-keeping.md#findings) | see the known issues |
 | | [A segment of a burst is fetched more than three times](segment-of-a-burst-is-fetched-again.md) | open |
 |  | [Three scripts fail with other latencies](other-latencies.md) | open |

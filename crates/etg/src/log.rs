@@ -66,6 +66,8 @@ impl LogFlags {
         let log = LOG.get_or_init(|| Log { name, format: self.log_format, limits });
         // Libraries' debug lines would drown ours.
         let others = Targets::new().with_default(self.log_level.min(Level::INFO));
+        // The library warns of each answer to a ping that a receiver has sent past it.
+        let others = others.with_target("h2::proto::ping_pong", Level::ERROR);
         let filter = others.with_target("etg", self.log_level);
         tracing_subscriber::registry().with(filter).with(log).init();
     }

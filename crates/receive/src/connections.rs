@@ -40,6 +40,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::allocator::{resident_bytes, return_freed_pages};
 use crate::evidence::Trail;
 use crate::limits::Spare;
+use crate::ping::Ping;
 use crate::sender_queues::Pace;
 use crate::uplink::Meter;
 
@@ -114,6 +115,7 @@ pub struct Connection {
     pub trail: Trail,
     pub pace: Pace,
     pub meter: Meter,
+    pub ping: Ping,
     /// Since when the bytes that were last read from it may have lain [unread](crate::unread).
     pub unread_since: Mutex<Option<Instant>>,
 }
@@ -468,6 +470,7 @@ impl Connection {
             trail,
             pace,
             meter: Meter::default(),
+            ping: Ping::default(),
             unread_since,
             admitted_at: Instant::now(),
         }

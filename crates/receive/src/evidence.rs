@@ -61,6 +61,13 @@ pub struct Trail {
     noted: Mutex<Option<Box<Noted>>>,
 }
 
+#[cfg(test)]
+impl Trail {
+    pub fn is_silent(&self) -> bool {
+        self.noted.lock().unwrap().as_ref().is_some_and(|it| it.silent_since.is_some())
+    }
+}
+
 struct Noted {
     identity: Identity,
     /// The closed connections of its sender that have failed with it, until it answers.

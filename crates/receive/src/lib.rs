@@ -22,7 +22,8 @@
 //! provided that its appender is [reported on](etg_log::Appender::report_until). They also wait if
 //! `lost_replies` finds that its packets do not reach the senders, if its `uplink` loses theirs, if senders are `locked_out` by its certificate, or if a drain leaves `stragglers`.
 //! If just one connection fails, `evidence` has only its own traces wait. In an overload and after a fault, all wait for the `sender_queues`.
-//! They also wait for a steady sender that is late or silent for any reason, as `progress` and `evidence` note.
+//! They also wait for a steady sender that is late or silent for any reason, as `progress` and `evidence` note. A `ping` tells
+//! a silent Collector from an idle one.
 
 mod access;
 mod allocator;
@@ -47,6 +48,7 @@ mod machine_cut;
 mod metrics;
 mod nap;
 mod other_signals;
+mod ping;
 mod pool;
 mod progress;
 mod receiver;

@@ -39,6 +39,7 @@ use tracing::warn;
 
 use crate::connections::Connection;
 use crate::machine_cut::MachineCut;
+use crate::ping::Traffic;
 use crate::receiver::Receiver;
 use crate::tcp::{self, PathQuality};
 use crate::uplink::{Gap, Survey, Uplink};
@@ -85,6 +86,7 @@ struct Counters {
     silent_for: Option<Duration>,
     /// When the last data was sent, if the client has acknowledged that.
     heard_after: Option<Instant>,
+    traffic: Option<Traffic>,
 }
 
 /// A run of segments that have brought nothing new.
@@ -245,7 +247,8 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             let last = detector.connections.get(&id).map_or(0, |it| it.0.bytes_received);
             let has_gap = add_to(&mut survey, (id, socket), &connection, &counters);
             let silent_for =
-                stuck_for(uplink, id, &counters, has_gap && counters.bytes_received == last);
+                stuck_for(uplink, id, &counters, has_gap && counters.bytes_received == last)
+                    .max(unanswered_for(&connection, socket, &counters));
             if were_silent.remove(&id).is_some() || silent_for.is_some() {
                 receiver.note_probe(&connection, silent_for);
             }
@@ -335,6 +338,14 @@ fn survey_of(receiver: &Receiver, mut unproven: Vec<(u64, RawFd, Arc<Connection>
     survey
 }
 
+/// For how long nothing has come on `connection`, if its [ping](crate::ping) is overdue. The answer may also be behind what this receiver
+/// has yet to read.
+fn unanswered_for(connection: &Connection, socket: RawFd, counters: &Counters) -> Option<Duration> {
+    let traffic = counters.traffic?;
+    (connection.ping.look(traffic, connection.is_appending()) && tcp::is_all_read(socket))
+        .then_some(traffic.pause)
+}
+
 /// For how long the sender on the connection with this `id` has got nothing through. If it `is_behind_gap`, it may as well be cut off.
 fn stuck_for(
     uplink: &Uplink,
@@ -373,6 +384,12 @@ fn counters(socket: RawFd) -> Option<Counters> {
         unanswered,
         silent_for: (unanswered > 0 && unheard > overdue).then_some(unheard),
         heard_after: now.checked_sub(sent_ago).filter(|_| is_acknowledged),
+        traffic: Some(Traffic {
+            bytes_received: info.tcpi_bytes_received,
+            pause: Duration::from_millis(info.tcpi_last_data_recv.into()),
+            round_trip: Duration::from_micros(info.tcpi_rtt.into()),
+            is_reachable: unanswered == 0 && unheard < PROBE_INTERVAL / 2,
+        }),
     })
 }
 

@@ -50,18 +50,19 @@ pub fn info(socket: RawFd) -> Option<libc::tcp_info> {
 
 /// Whether the kernel holds data for `socket` of which none can be read, as an earlier packet is missing.
 #[cfg(target_os = "linux")]
-#[allow(
-    unsafe_code,
-    reason = "SO_MEMINFO has no safe interface, and the socket belongs to its connection's task"
-)]
+#[allow(unsafe_code, reason = "SO_MEMINFO has no safe interface")]
 pub fn has_gap(socket: RawFd) -> bool {
+    // SAFETY: the option's first integer is the memory of the data that has come.
+    let bytes = unsafe { option::<u32>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) };
+    bytes > Some(0) && is_all_read(socket)
+}
+
+/// Whether nothing waits to be read from `socket`.
+#[allow(unsafe_code, reason = "the socket belongs to its connection's task")]
+pub fn is_all_read(socket: RawFd) -> bool {
     let mut readable: libc::c_int = 0;
-    // SAFETY: the option's first integer is the memory of the data that has come. FIONREAD writes one `c_int`.
-    unsafe {
-        option::<u32>(socket, libc::SOL_SOCKET, libc::SO_MEMINFO) > Some(0)
-            && libc::ioctl(socket, libc::FIONREAD, &raw mut readable) == 0
-            && readable == 0
-    }
+    // SAFETY: FIONREAD writes one `c_int`.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut readable) == 0 && readable == 0 }
 }
 
 #[cfg(target_os = "linux")]

@@ -1,7 +1,8 @@
 """One of three steady Collectors is cut off from healthy receivers, and a second fault comes during the cut.
 
 The Collectors are real, and have their defaults. Nothing announces the spans that wait in the queue of the one that is cut off.
-way=       which packets are lost, as in CUTS
+way=       which packets are lost, as in CUTS. With `paused` none is, and that Collector's process is stopped
+shared=1   has all Collectors come from one address
 second=    none, leader, assemblers, collectors, receivers, pause, stall, everything or restart, `after` so many seconds of the cut
 """
 
@@ -13,7 +14,7 @@ from connectors.common import CONTROL, HOME, nodes, start
 from faults import Cluster, pause, send_signal
 from fleet import Queue, Traffic
 from harness import CACHE, background, give_up, now, option, say, sleep_until, until
-from network import HUB, Host
+from network import HUB, Host, shell
 from record import Record
 
 CUT_SECONDS, SECOND = option("cut", 40), option("second", "none")
@@ -23,7 +24,9 @@ CUTS = {
     "out": ["out tcp dport 4317"],
     "large": ["out tcp dport 4317 ip length > 300"],
     "lossy": ["out tcp dport 4317 numgen random mod 100 < 60"],
+    "paused": [],
 }
+collector_pids: list[int] = []
 
 
 def start_collector(host: Host, port: int, protocol: str) -> Queue:
@@ -32,7 +35,8 @@ receivers: {{otlp: {{protocols: {{http: {{endpoint: '{host.ip}:4318'}}}}}}}}
 exporters: {{otlp_{protocol}: {{endpoint: 'http://{HUB}:{port}', tls: {{insecure: true}}, sending_queue: {{queue_size: 10000}}}}}}
 service: {{telemetry: {{metrics: {{level: none}}}}, pipelines: {{traces: {{receivers: [otlp], exporters: [otlp_{protocol}]}}}}}}
 """)
-    start(*host.inside, CACHE / "check-otelcol", "--config", HOME / f"{host.name}.yaml", log=f"{host.name}.log")
+    process = start(*host.inside, CACHE / "check-otelcol", "--config", HOME / f"{host.name}.yaml", log=f"{host.name}.log")
+    collector_pids.append(process.pid)
     until(lambda: "Everything is ready" in (HOME / f"{host.name}.log").read_text(), 60) or give_up("no Collector")
     return Queue(lambda: [f"{host.ip}:4318"], workers=1)
 
@@ -62,6 +66,9 @@ SECOND_FAULTS: dict[str, Callable[[], object]] = {
 listening = ["--listen-otlp", f"{HUB}:4317", "--listen-otlp", f"{HUB}:4327", "--no-tls"]
 cluster = Cluster(*listening, "--collectors", 2, "--assemblers", 2, *filter(None, [option("declared", "")]))
 hosts, record = [Host(it) for it in range(11, 14)], Record()
+if option("shared", 0):
+    shell("nft 'add table ip n; add chain ip n c { type nat hook input priority 100; }'")
+    shell("nft 'add rule ip n c iif hub tcp dport { 4317, 4327 } snat to 10.9.0.99'")
 senders = [start_collector(host, port, option("protocol", "grpc")) for host, port in zip(hosts, [4317, 4317, 4327], strict=True)]
 record.follow()
 cut_at = now() + 20
@@ -69,6 +76,8 @@ sending = background(Traffic(record, senders).run, cut_at + CUT_SECONDS + 10, 10
 sleep_until(cut_at)
 say("the cut begins")
 CONTROL or hosts[0].drop(*CUTS[option("way", "both")])
+if option("way", "both") == "paused" and not CONTROL:
+    background(pause, collector_pids[:1], CUT_SECONDS)
 sleep_until(cut_at + option("after", 10.0))
 SECOND_FAULTS[SECOND]()
 sleep_until(cut_at + CUT_SECONDS)
