@@ -29,7 +29,9 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A file gains lines and is then deleted, or truncated without a copy, before any node has seen them | They are gone. The traces nearby are marked if the file was truncated, compressed or still needed |
 | A sender drops spans | They are gone. `etg` can only mark the traces of that time |
 | A sender cannot connect to a healthy receiver | It is not waited for |
-| A sender is paused, or cut off before a proxy | Its connection looks idle, so traces wait only once it delivers late |
+| A sender is cut off before a proxy, or is paused and is no Collector | Its connection looks idle, so traces wait only once it delivers late |
+| Two Collectors share an address and their resources, and one is cut off as their receiver restarts | It looks like [one Collector that now has fewer connections](bugs/fe3-steady-sender-does-not-reconnect.md#collectors-that-share-an-address). Traces do not wait, and have no mark |
+| A sender has a queue, exports of few spans and few requests in flight, and its oldest spans are about as old as usual | It looks like [traffic that has thinned out](waits-without-a-fault.md#a-queue-that-looks-like-thin-traffic). No span is then over 1.5 s later than its SDK's timer can make it |
 | A sender cannot leave its failed receiver, or is still backing off when that is back, while another receiver accepts | It looks like a sender that was lost with that machine. Traces that have no span from it yet and no missing span do not wait for it, and are marked |
 | A Collector with few requests fails several times at a lost receiver, and outlasts the default wait | Until its retry comes, it looks like one that has moved at once. Its traces can be partial, and are marked. Declare a longer `--failover` |
 | A steady Collector vanishes without closing its connections | It looks like one that is cut off, so [all traces wait once and are marked](../crates/senders/README.md#steady-senders) |

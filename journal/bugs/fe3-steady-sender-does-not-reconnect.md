@@ -31,7 +31,20 @@ After a quick restart that is known after 13 s, and the failover holds all trace
 | Record the silence with the failure, and end it when the sender is heard | Every killed receiver would then mark traces |
 | Await every sender that is no SDK | A job with an unknown `User-Agent` that ends just before a restart would cost two minutes |
 
-**Cost.** A Collector that exits or falls idle in the 5 s before a receiver's restart, with all its resources, makes all traces wait up to two minutes and marks them for ten.
+**Cost.** A Collector that falls idle in the seconds before a receiver's restart, with all its resources, makes all traces wait up to two minutes and marks them for ten. No receiver gets a packet from it afterwards, just as if it were cut off.
+At first so did one that exited. Receivers now note when a Collector closes a connection of its own accord. That still misses an exit whose note is not yet in the log, or one within 15 s after the receiver has had trouble.
 [The limits](../../crates/senders/README.md#steady-senders) say which senders are not covered.
 
 **Tests.** `lab/checks/scripts/run ETG FE3 FE4`, and `cargo test -p etg-planner senders::`
+
+## Collectors that share an address
+
+Behind a NAT, the others' notes hid the one that was cut off: 87 of 665 traces were partial without a mark (`shared=1`, on ce759fd7). Receivers now note each connection too.
+One that has ceased with the restart is overdue if none of its last four resources comes within 15 s, and one of them had kept coming. All 698 traces are then whole.
+
+Counting the connections from an address was rejected on paper, since a Collector on HTTP/1 has between one and ten.
+
+**If they share their resources too, neither a wait nor a mark is possible.** Take two Collectors on HTTP/1 with one connection each, of which one is cut off while the balancer before them gives the other all further spans.
+Then take one Collector that used two connections before the restart and one after it. Receivers get the same packets in both runs, until the cut ends. The second is an ordinary restart, after which no trace may be marked or wait for two minutes.
+
+An independent reading found three more gaps, which are closed. A stall could skip the 8 s in which a Collector was judged. Only its last pause counted, and not its longest. And dead addresses could fill the table.

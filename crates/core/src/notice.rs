@@ -125,6 +125,10 @@ pub enum SenderFact {
     },
     /// A Collector has delivered a request that begins with this resource. This is repeated every [`Self::COLLECTOR_EVERY_MILLIS`].
     Collector(SenderAddress, ResourceId),
+    /// The same for one connection that has been open for that long. This tells apart the Collectors that share an address.
+    CollectorConnection(SenderAddress, ConnectionId, ResourceId),
+    /// The Collector has closed such a connection of its own accord, as it does when it exits.
+    CollectorClosed(SenderAddress, ConnectionId),
 }
 
 impl SenderFact {

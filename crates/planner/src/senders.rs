@@ -10,12 +10,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderAddress, SenderFact, SenderId};
-use etg_senders::{Faults, LOST_PROBE_MILLIS_MAX, SilentSender};
+use etg_senders::{LOST_PROBE_MILLIS_MAX, SilentSender};
 use etg_stream::{LogicalTime, RealTime};
 
 use super::cuts::Cuts;
 use super::exposing::SenderEvidence;
 use super::overdue::Collectors;
+use super::unheard::Unheard;
 
 const STEADY_FOR_MILLIS: u64 = SenderFact::STEADY_FOR_MILLIS;
 /// A sender's usual age is remembered for this long, as it may come back late from a silence.
@@ -44,19 +45,11 @@ struct Lateness {
     gap_millis: u64,
 }
 
-/// A silent sender that plans only count.
-#[derive(Clone, Copy, Debug)]
-struct Unlisted {
-    resource: ResourceId,
-    /// The start of the silence that counts it.
-    silence_start: LogicalTime,
-}
-
 /// The senders that are steady, or were so lately.
 #[derive(Debug, Default)]
 pub struct SteadySenders {
     known: BTreeMap<SenderId, Known>,
-    unlisted: BTreeMap<ConnectionId, Unlisted>,
+    unheard: Unheard,
     collectors: Collectors,
     /// When the planner or a receiver last had no room for a sender.
     overflowed_at: Option<LogicalTime>,
@@ -69,6 +62,8 @@ impl SteadySenders {
     /// Takes in a block whose faults are recorded already.
     pub fn replay(&mut self, block: &BlockEntry) {
         self.remember(block);
+        self.unheard.on_replayed(block);
+        self.collectors.judged_at = self.collectors.judged_at.max(Some(block.entered.end));
     }
 
     /// Returns the Collectors that `block` shows again after a long pause, with its length.
@@ -100,9 +95,25 @@ impl SteadySenders {
                     let millis = self.collectors.note(address, resource, block);
                     returned.extend(millis.map(|it| (address, it)));
                 }
+                SenderFact::CollectorConnection(address, connection, resource) => {
+                    self.collectors.note_connection((address, connection), resource, block);
+                }
+                SenderFact::CollectorClosed(address, connection) => {
+                    self.collectors.note_closed(address, connection, time);
+                }
+                SenderFact::Silent { connection, resource, millis } => {
+                    let since = block.entered.start.minus(millis.into());
+                    if self.was_any_steady(connection, resource, since) {
+                        self.unheard.add(connection, resource, since..time);
+                    }
+                }
+                SenderFact::Reachable(connection, millis) => {
+                    self.unheard.on_reachable(connection, millis.into());
+                }
                 _ => {}
             }
         }
+        self.unheard.note_moves(&block.entered, has_come_in(block));
         returned
     }
 
@@ -136,9 +147,14 @@ impl SteadySenders {
             match fact {
                 SenderFact::Silent { connection, resource, millis } => {
                     let since = silent_since(&cuts.real_clock.real_time, entered, millis);
-                    let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
-                    if ids.iter().any(|it| self.was_steady(it, since)) {
-                        self.record_silence(connection, resource, since, faults);
+                    if self.was_any_steady(connection, resource, since) {
+                        let (connection, resource) = (connection.0, resource.0);
+                        faults.record_silence(SilentSender {
+                            connection,
+                            resource,
+                            since,
+                            has_moved: false,
+                        });
                         has_changed = true;
                     }
                 }
@@ -154,10 +170,6 @@ impl SteadySenders {
                 SenderFact::Reachable(connection, millis) => {
                     has_changed |=
                         faults.record_reachable(connection.0, entered.end, millis.into());
-                    if let Some(it) = self.unlisted.remove(&connection) {
-                        faults.record_unlisted_heard(it.silence_start, entered.end, millis.into());
-                        has_changed = true;
-                    }
                 }
                 // The receiver notes a silence again if it goes on.
                 SenderFact::Unfollowed(millis) if u64::from(millis) > LOST_PROBE_MILLIS_MAX => {
@@ -171,7 +183,8 @@ impl SteadySenders {
                 _ => {}
             }
         }
-        self.record_moves(&block.indexed.notices, entered, faults) || has_changed
+        has_changed |= faults.record_moves(entered, has_come_in(block));
+        self.unheard.record_heard(entered.end, faults) || has_changed
     }
 
     /// Records the Collectors that are [overdue](super::overdue) by the time up to which all streams are indexed. Returns whether there was any.
@@ -179,51 +192,7 @@ impl SteadySenders {
         let (now, unheard_slots) = (cuts.indexed_until.logical, cuts.receivers.unheard_slots());
         let has_come = |resource, after| deliveries.has_come(resource, after);
         self.collectors.record_overdue(now, &unheard_slots, &mut cuts.faults, has_come)
-    }
-
-    fn record_silence(
-        &mut self,
-        connection: ConnectionId,
-        resource: ResourceId,
-        since: LogicalTime,
-        faults: &mut Faults,
-    ) {
-        let sender = SilentSender {
-            connection: connection.0,
-            resource: resource.0,
-            since,
-            has_moved: false,
-        };
-        if let Some(silence_start) = faults.record_silence(sender)
-            && self.unlisted.len() < REMEMBERED_MAX
-        {
-            self.unlisted.insert(connection, Unlisted { resource, silence_start });
-        }
-    }
-
-    /// Records the silent senders as moved whose resources have come with these `notices`. Returns whether there was any.
-    fn record_moves(
-        &mut self,
-        notices: &[Notice],
-        entered: &Range<LogicalTime>,
-        faults: &mut Faults,
-    ) -> bool {
-        let delivered = notices.iter().filter_map(|notice| match notice {
-            Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(resource.0),
-            _ => None,
-        });
-        let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(delivered));
-        let mut has_any_moved = faults.record_moves(entered, |it| delivered.contains(&it));
-        let has_moved = |_: &ConnectionId, it: &mut Unlisted| {
-            it.silence_start.plus(etg_senders::LOSS_MILLIS_MIN) < entered.start
-                && delivered.contains(&it.resource.0)
-        };
-        for (_, it) in self.unlisted.extract_if(.., has_moved) {
-            let millis = entered.end.since(it.silence_start);
-            faults.record_unlisted_heard(it.silence_start, entered.end, millis);
-            has_any_moved = true;
-        }
-        has_any_moved
+            | self.collectors.record_overdue_connections(now, &mut cuts.faults, deliveries)
     }
 
     /// By how much the sender is late for which traces wait at `time`, if there is one.
@@ -243,6 +212,16 @@ impl SteadySenders {
         Some(Lateness { millis: millis.filter(is_plausible)?, gap_millis: gap_millis.into() })
     }
 
+    fn was_any_steady(
+        &self,
+        connection: ConnectionId,
+        resource: ResourceId,
+        time: LogicalTime,
+    ) -> bool {
+        let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
+        ids.iter().any(|it| self.was_steady(it, time))
+    }
+
     fn was_steady(&self, sender: &SenderId, time: LogicalTime) -> bool {
         let noted_at = self.known.get(sender).map(|it| it.noted_at).max(self.overflowed_at);
         noted_at.is_some_and(|it| time.since(it) <= STEADY_FOR_MILLIS)
@@ -253,7 +232,7 @@ impl SteadySenders {
             let is_full = self.known.len() >= REMEMBERED_MAX;
             let kept_millis = if is_full { STEADY_FOR_MILLIS } else { REMEMBERED_MILLIS };
             self.known.retain(|_, it| time.since(it.noted_at) <= kept_millis);
-            self.unlisted.retain(|_, it| time.since(it.silence_start) <= REMEMBERED_MILLIS);
+            self.unheard.forget_old(time);
             self.collectors.forget_old(time);
             self.pruned_at = time;
         }
@@ -271,6 +250,16 @@ fn silent_since(real_time: &RealTime, entered: &Range<LogicalTime>, millis: u32)
     let latest = millis.min(LOST_PROBE_MILLIS_MAX);
     let mut times = (latest..millis).step_by(500).map(|it| entered.start.minus(it));
     times.find(|&it| real_time.millis_at(it) <= began_at).unwrap_or(entered.start.minus(millis))
+}
+
+/// Tells whether a resource has come in `block`.
+fn has_come_in(block: &BlockEntry) -> impl Fn(u32) -> bool {
+    let delivered = block.indexed.notices.iter().filter_map(|notice| match notice {
+        Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(resource.0),
+        _ => None,
+    });
+    let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(delivered));
+    move |resource| delivered.contains(&resource)
 }
 
 fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
@@ -295,15 +284,29 @@ mod tests {
 
     /// For how many milliseconds a trace waits that has entered at 100 s, and whether it is marked if it is released 2 s after that. Connections 0 to `count` are
     /// steady, and each has the `notices` at their seconds.
-    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
     fn fate(count: u32, notices: &[(u64, NoticeOf)]) -> (u64, bool) {
-        let mut senders = SteadySenders::default();
+        fate_with_takeover(count, notices, None)
+    }
+
+    /// The same if a new planner takes over just before the notices of this second.
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn fate_with_takeover(
+        count: u32,
+        notices: &[(u64, NoticeOf)],
+        takeover: Option<u64>,
+    ) -> (u64, bool) {
+        let (mut senders, mut successor) = (SteadySenders::default(), SteadySenders::default());
+        successor.replay(&block_with((1, 0, Notice::Delivered(ResourceId(0)))));
         let mut cuts = Cuts::resume(None, std::time::Instant::now());
         let steady =
             |it| Notice::Sender(SenderFact::Steady(SenderId::Connection(ConnectionId(it)), 0));
         for &(second, notice) in [(90, steady as NoticeOf)].iter().chain(notices) {
             let mut block = block_with((second, 0, notice(0)));
             block.indexed.notices = (0..count).map(notice).collect();
+            if takeover == Some(second) {
+                senders = std::mem::take(&mut successor);
+            }
+            successor.replay(&block);
             senders.add(&block, &mut cuts, REACH_MILLIS);
         }
         let outages = SenderModel::default().outages(&cuts.faults, REACH_MILLIS);
@@ -345,6 +348,16 @@ mod tests {
         for end in [(109, reachable::<3_300> as NoticeOf), (120, moved)] {
             assert_eq!(fate(5_000, &[(107, silent), end]), fate(5, &[(107, silent), end]));
         }
+    }
+
+    #[test]
+    fn also_if_each_is_noted_twice_or_the_leader_changes_but_not_while_one_is_unheard() {
+        let notices = [(107, silent as NoticeOf), (108, silent), (111, reachable::<5_300>)];
+        assert_eq!(fate(5_000, &notices), fate(5, &notices));
+        assert_eq!(fate_with_takeover(5_000, &notices, Some(111)), fate(5, &notices));
+        let all_but_one = |id: u32| reachable::<5_300>(id.min(4_998));
+        let notices = [(107, silent as NoticeOf), (111, all_but_one)];
+        assert_eq!(fate_with_takeover(5_000, &notices, Some(111)), fate(5, &notices[..1]));
     }
 
     #[test]
@@ -427,6 +440,42 @@ mod tests {
             (140, Notice::Delivered(ResourceId(7))),
         ];
         assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [216, 191]);
+    }
+
+    /// The notes of a Collector with `resource` on `connection`, in every second of these `seconds`.
+    fn on_connection(connection: u32, resource: u32, seconds: Range<u64>) -> Vec<(u64, Notice)> {
+        let (connection, resource) = (ConnectionId(connection), ResourceId(resource));
+        let fact = SenderFact::CollectorConnection(SenderAddress(9), connection, resource);
+        let notices = [collector(resource.0), Notice::Sender(fact), Notice::Delivered(resource)];
+        seconds.flat_map(|second| notices.map(|it| (second, it))).collect()
+    }
+
+    #[test]
+    fn also_if_another_collector_comes_again_from_the_same_address() {
+        let other = [on_connection(2, 8, 60..100), on_connection(3, 8, 105..151)].concat();
+        let waits = |own: &[Vec<(u64, Notice)>]| {
+            waits_after_a_restart(0, &[&own.concat()[..], &other].concat(), [119, 150])
+        };
+        let before = on_connection(1, 7, 60..100);
+        assert_eq!(waits(&[before.clone(), on_connection(4, 7, 140..151)]), [219, 191]);
+        assert_eq!(waits(&[before.clone(), on_connection(4, 7, 109..151)]), [126; 2]);
+        assert_eq!(waits(&[before, vec![(100, closed(1))]]), [126; 2], "it has exited");
+        let passing = Vec::from_iter((60..100).map(|it| on_connection(1, it as u32, it..it + 1)));
+        assert_eq!(waits(&passing), [126; 2], "none of its resources ever comes twice");
+    }
+
+    fn closed(connection: u32) -> Notice {
+        Notice::Sender(SenderFact::CollectorClosed(SenderAddress(9), ConnectionId(connection)))
+    }
+
+    #[test]
+    fn a_collector_that_has_closed_all_its_connections_just_before_a_restart_is_not_awaited() {
+        let open = [on_connection(1, 7, 60..99), on_connection(2, 7, 60..99)].concat();
+        let waits = |closing: &[(u64, Notice)]| {
+            waits_after_a_restart(0, &[&open, closing].concat(), [119, 150])
+        };
+        assert_eq!(waits(&[(99, closed(1)), (99, closed(2))]), [126; 2]);
+        assert_eq!(waits(&[(99, closed(1))]), [218; 2]);
     }
 
     #[test]

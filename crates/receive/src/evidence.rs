@@ -25,7 +25,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use etg_core::{ConnectionId, Notice, ResourceId, SenderFact};
+use etg_core::{ConnectionId, Notice, ResourceId, SenderAddress, SenderFact};
 use etg_log::{Appender, Request};
 use etg_senders::{LEASE_MILLIS, LOSS_MILLIS_MIN, LOST_PROBE_MILLIS_MAX};
 use tokio::sync::Notify;
@@ -58,6 +58,8 @@ pub struct Trail {
     pub is_from_sdk: AtomicBool,
     /// Whether it is that of a Collector.
     pub is_from_collector: AtomicBool,
+    /// When it was last [noted](SenderFact::CollectorConnection) as a Collector's.
+    pub collector_noted_at: Mutex<Option<Instant>>,
     noted: Mutex<Option<Box<Noted>>>,
 }
 
@@ -266,6 +268,18 @@ impl Evidence {
             if noted.silent_since.is_none() && !noted.is_broken {
                 self.state.lock().unwrap().closed.add(noted.identity.clone());
             }
+        }
+    }
+
+    /// Its client has closed the connection, and nothing that this receiver has done can be the reason.
+    pub fn on_left(&self, trail: &Trail) {
+        if trail.collector_noted_at.lock().unwrap().is_some()
+            && let Some(&address) = trail.address.get()
+            && let Some(noted) = trail.noted.lock().unwrap().as_ref()
+            && noted.failed_at.is_none()
+        {
+            let address = SenderAddress::of(address);
+            self.note_fact(SenderFact::CollectorClosed(address, noted.identity.id));
         }
     }
 

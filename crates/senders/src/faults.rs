@@ -404,13 +404,13 @@ impl Faults {
 
 /// The facts about senders' progress.
 impl Faults {
-    /// Records that a steady `sender` is silent. If there is no room to list it, this returns the start of the silence that counts it.
-    pub fn record_silence(&mut self, sender: SilentSender) -> Option<LogicalTime> {
-        self.add_silent_sender(sender, false)
+    /// Records that a steady `sender` is silent. If there is no room to list it, it is only counted.
+    pub fn record_silence(&mut self, sender: SilentSender) {
+        self.add_silent_sender(sender, false);
     }
 
     /// Overdue senders have silences of their own, so that a failure still explains the others.
-    fn add_silent_sender(&mut self, sender: SilentSender, is_overdue: bool) -> Option<LogicalTime> {
+    fn add_silent_sender(&mut self, sender: SilentSender, is_overdue: bool) {
         let since = sender.since;
         let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
         if self.silence_near(since, is_overdue).is_none() {
@@ -421,13 +421,11 @@ impl Faults {
             );
             self.explain_silences();
         }
-        let (during, silence) = self.silence_near(since, is_overdue).expect("it was recorded");
-        if listed < SILENT_SENDERS_MAX {
-            silence.senders.push(sender);
-            return None;
+        let (_, silence) = self.silence_near(since, is_overdue).expect("it was recorded");
+        match listed < SILENT_SENDERS_MAX {
+            true => silence.senders.push(sender),
+            false => silence.unlisted += 1,
         }
-        silence.unlisted += 1;
-        Some(during.start)
     }
 
     /// The failures and the breaks that are over.
@@ -456,12 +454,25 @@ impl Faults {
         }
     }
 
-    /// Records that one unlisted sender of the silence with this `start` is heard again at `time`, after so many real `millis`.
-    pub fn record_unlisted_heard(&mut self, start: LogicalTime, time: LogicalTime, millis: u64) {
-        if let Some((during, silence)) = self.silences().find(|(it, _)| it.start == start) {
-            silence.unlisted = silence.unlisted.saturating_sub(1);
-            (during.end, silence.millis) = (during.end.max(time), silence.millis.max(millis));
+    /// Records that unlisted senders are heard again at `time`, and returns whether there was any. Given the times at which the senders of a
+    /// silence can have fallen silent, `heard` tells for how many real milliseconds those were silent, and whether any other still is.
+    pub fn record_unlisted_heard(
+        &mut self,
+        time: LogicalTime,
+        heard: impl Fn(Range<LogicalTime>) -> Option<(u64, bool)>,
+    ) -> bool {
+        let mut is_any_heard = false;
+        for (during, silence) in self.silences().filter(|(_, it)| it.unlisted > 0 && !it.is_overdue)
+        {
+            if let Some((millis, is_any_left)) =
+                heard(during.start..during.start.plus(SILENCE_STEP_MILLIS))
+            {
+                (during.end, silence.millis) = (during.end.max(time), silence.millis.max(millis));
+                silence.unlisted = if is_any_left { silence.unlisted } else { 0 };
+                is_any_heard = true;
+            }
         }
+        is_any_heard
     }
 
     /// Records that `connection` gets through again at `time`, after so many real `millis`. Returns whether it was listed as silent.

@@ -48,7 +48,7 @@ const SDK_PIN_FACTOR: u64 = 8;
 pub struct Silence {
     /// Those whose connections are still silent.
     pub senders: Vec<SilentSender>,
-    /// So many more are still silent, for which plans have no room. After a change of leader they count as silent for good.
+    /// So many more have fallen silent, for which plans have no room. This is 0 once all of them are heard again.
     pub unlisted: u32,
     /// The longest that any one was silent before it was heard again.
     pub millis: u64,

@@ -161,6 +161,12 @@ impl Deliveries {
         })
     }
 
+    /// Whether the last two notes of `resource` at some slot were as close together as those of a steady sender.
+    pub fn has_kept_coming(&self, resource: ResourceId) -> bool {
+        let mut all = self.notes_of(resource);
+        all.any(|(_, it)| it.last.end.since(it.steady_since) >= SenderFact::STEADY_MILLIS_MIN)
+    }
+
     fn notes_of(&self, resource: ResourceId) -> impl Iterator<Item = (StreamId, &Notes)> {
         let all = self.delivered.range((resource, StreamId(0))..=(resource, StreamId(u32::MAX)));
         all.map(|(&(_, slot), notes)| (slot, notes))

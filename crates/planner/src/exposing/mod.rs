@@ -14,6 +14,7 @@ use etg_senders::Faults;
 use etg_stream::LogicalTime;
 
 use self::deliveries::Deliveries;
+pub use self::deliveries::MOVED_WITHIN_MILLIS;
 use self::progress::RetryCheck;
 pub use self::progress::{SendersProgress, StuckSenders};
 use self::rules::Step;
@@ -40,6 +41,11 @@ impl SenderEvidence {
     /// Whether `resource` is known to have come to some receiver `after` this time.
     pub fn has_come(&self, resource: ResourceId, after: LogicalTime) -> bool {
         self.deliveries.earliest(resource, after, |_, came| after < came.end).is_some()
+    }
+
+    /// Whether `resource` had come again and again when it last came to some receiver.
+    pub fn has_kept_coming(&self, resource: ResourceId) -> bool {
+        self.deliveries.has_kept_coming(resource)
     }
 
     /// Takes in the newest `plan`.

@@ -19,7 +19,7 @@ use std::collections::{HashMap, HashSet};
 use std::net::IpAddr;
 use std::time::{Duration, SystemTime};
 
-use etg_core::{Notice, ResourceId, SenderAddress, SenderFact, SenderId};
+use etg_core::{ConnectionId, Notice, ResourceId, SenderAddress, SenderFact, SenderId};
 use etg_senders::LOSS_MILLIS_MIN;
 use tokio::time::Instant;
 
@@ -236,6 +236,8 @@ pub struct Progress {
     pruned_at: i64,
     /// When the present period began, and the Collectors that have been noted in it.
     collectors: (i64, HashSet<IpAddr>),
+    /// How many of their connections have been noted in it.
+    noted_connections: usize,
     /// The present second, how many senders were noted as late in it, and the latest of them by its own usual age.
     late: (i64, u32, i64),
     long_timeout: Repeated,
@@ -277,9 +279,26 @@ impl Progress {
         if now - *began_at >= SenderFact::COLLECTOR_EVERY_MILLIS as i64 {
             *began_at = now;
             noted.clear();
+            self.noted_connections = 0;
         }
         (noted.len() < COLLECTORS_MAX && noted.insert(address))
             .then(|| SenderFact::Collector(SenderAddress::of(address), resource))
+    }
+
+    /// That request has come on this `connection`, which was last `noted`, or else opened, at this time. Returns a further fact if one is due.
+    pub fn on_collector_connection(
+        &mut self,
+        (address, connection): (IpAddr, ConnectionId),
+        resource: ResourceId,
+        noted_at: Instant,
+    ) -> Option<SenderFact> {
+        let is_due = noted_at.elapsed()
+            >= Duration::from_millis(SenderFact::COLLECTOR_EVERY_MILLIS)
+            && self.started.is_some()
+            && self.noted_connections < COLLECTORS_MAX;
+        self.noted_connections += usize::from(is_due);
+        let address = SenderAddress::of(address);
+        is_due.then_some(SenderFact::CollectorConnection(address, connection, resource))
     }
 
     /// Takes in a request of these `senders` whose newest span `ended_at` this time, and returns the facts to store with it.

@@ -319,6 +319,16 @@ impl SenderQueues {
         self.state.lock().unwrap().saturation.on_trouble(Instant::now());
     }
 
+    /// Whether the last look has held time back for a queue.
+    pub fn has_queue(&self) -> bool {
+        millis(self.state.lock().unwrap().held_back) >= GROWTH_MILLIS_MIN
+    }
+
+    /// Whether a request may lately have failed at this receiver.
+    pub fn is_troubled(&self) -> bool {
+        self.state.lock().unwrap().saturation.is_troubled(Instant::now())
+    }
+
     /// Whether the receivers' reports should be read, as they may explain a sender's lag.
     pub fn needs_reports(&self) -> bool {
         self.state.lock().unwrap().needs_reports
