@@ -126,3 +126,45 @@ Each was switched off in one build, and its cases were run once on the real prog
 | The rhythm of a sender's requests | NI5 | |
 
 The last two are about 200 lines, and stay for now. Each has a unit test that the progress of senders cannot pass, by reading: it sees no queue under 5.5 s, and takes one of constant length for usual after a minute.
+
+The parts of the wait for queues were then switched off one by one, in the rig that knows what is queued (`cargo test -p etg-receive sender_queues`). The rig has no progress of senders, which sees a queue only from 5.5 s on, and only for a minute if its length stays the same.
+
+| Without | Tests that fail | The worst |
+|---|---|---|
+| `recovery` | 8 | 128 s of a fault's queue are missed |
+| `rhythm` | 1 | A queue that keeps its length of 60 s is missed altogether |
+| `fastest_clock` | 1 | 16.7 s of a queue behind scattered clocks are missed |
+| `cut` | 1 | A cut-off Collector's own traces do not wait for its queue |
+| `doubt` | 2 | Traces wait for queues that do not exist |
+
+## The two events by themselves
+
+The week's cut receiver and lost machine were run alone, at 8,000 spans/s on a machine with a load of 90 to 140. The receiver that fails is now always that of a Collector with gRPC's defaults, where the week draws one at random. Each row is one run. No trace was partial.
+
+| A receiver is cut off for 30 s | Longest wait | Marked, of about 2,620 |
+|---|---|---|
+| 436a3c48 | 110 s | 2,018 |
+| ce759fd7 | 106 s | 1,951 |
+
+**So the release's 28 s were chance, and the wait for steady senders costs nothing here.** Counted from the cut, the plans and the Collectors' logs show this:
+
+- The receiver is back at 32 s. The Collector has stayed on its connection, and is heard at 37 s. Its last request has failed at 35 s, and rests until 54 s.
+- Its traces wait until 89 s, which is the longest backoff of 45 s and a reach. One resource is never heard again, so its traces wait and all are marked until 102 s, when a gRPC channel would have retried too.
+- The week's "shipped" Collector lacks `force_attempt_http2: false`, so it is not what `deploy/senders` has. It went on failing until 52 s.
+
+**No evidence can end that wait sooner.** A request that rests sends no packet, and the Collector's other consumers empty its queue meanwhile. So a Collector that has caught up looks like one that still holds a request, until that is retried.
+Ten requests in flight would show that none rests, but only if it has no more than ten consumers, and a Collector that has caught up seldom has ten. Counting only tries that hang would save 7 to 20 s, but a receiver that is cut off from its log refuses at once. Only a declaration helps.
+
+| A machine is lost, and the Service keeps it for 45 s. Two Collectors of `deploy/senders` use HTTP, and two gRPC with all addresses | Longest wait | Later | Marked |
+|---|---|---|---|
+| Nothing is declared | 51 s | 26 s | All |
+| `--failover 10s --sender-retry 10s` | 21 s | Under 9 s | None |
+
+These two are of ce759fd7. In the second, the Collectors' last failure came 3.3 s after the loss. Without a declaration, `etg` assumes their defaults: 30 s for a try over HTTP, and a quiet sender that [may yet go there](bugs/71-receiver-not-replaced.md).
+`--failover` alone still assumes the default backoff, which is why it took 35.4 s. **The shipped configuration rests for 1.5 s at most, so it makes `--sender-retry` true as well**, and its file and the chart's values now say so.
+The chart cannot declare that by default. With any other sender, traces would be partial without a mark.
+
+## Over 4,096 silent senders
+
+Plans only count those, and the leader took one off for each that was heard. A sender that was noted twice, as after a relapse, was counted twice, and a new leader knew none of them. Such a silence never closed.
+The leader now learns who is unheard from the log's notices, also from those that it replays, and closes the silence when none is left (`planner/src/unheard.rs`).

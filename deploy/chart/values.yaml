@@ -17,6 +17,8 @@ streams: ""
 # More keys for the top of the configuration file, such as error-rule, keep-slower-than, export-limit or redact.
 # Each is the name of a flag in docs/reference.md. With receivers, the chart
 # adds `balanced: true`. Set that to false if senders reach the pods without the Service or a balancer that obeys /readyz.
+# If all spans come through Collectors with the otlp_grpc of deploy/senders/collector.yaml, at dns:///RELEASE-receiver-pods:4317, add
+# `failover: 10s` and `sender-retry: 10s`. Without those, a lost machine makes all traces late and marked for ten minutes.
 # With `span-metrics: true`, and perhaps `span-metrics-dimension: [http.route]`, the Service RELEASE-span-metrics
 # is the one place to scrape them, and `send-to: URL` also sends them by OTLP. Its pod is like those of exporters.
 settings: {}

@@ -1,5 +1,8 @@
 # An OpenTelemetry Collector that sends to etg, and leaves a lost receiver within seconds.
 # With its defaults, a Collector stays connected to a lost machine for minutes, and drops a batch after five.
+# If all spans come through such Collectors, and they use otlp_grpc with a name that has every receiver's address, tell etg:
+#   etg reconfigure --failover 10s --sender-retry 10s
+# A lost machine then delays traces once, by about 20 s, and marks none. Otherwise etg has to assume a Collector's defaults.
 receivers:
   otlp:
     protocols:
@@ -25,6 +28,7 @@ exporters:
       batch: {sizer: items, min_size: 8192, max_size: 16384, flush_timeout: 200ms}
 
   otlp_grpc/etg:
+    # With the chart, that name is dns:///RELEASE-receiver-pods:4317.
     endpoint: etg.internal:4317
     tls: {insecure: true}
     timeout: 3s
