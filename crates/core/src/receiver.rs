@@ -85,6 +85,9 @@ pub struct ReceiverReport {
     /// [`Self::RETRIED_WITHIN_MILLIS`]. It is 0 if there is none.
     #[serde(default)]
     pub refused_age_millis: u64,
+    /// Whether it drains only because it is much slower than the others. It does not stop, and will be ready again.
+    #[serde(default)]
+    pub is_aside: bool,
 }
 crate::growable!(ReceiverReport);
 

@@ -128,7 +128,7 @@ fn name(report: &ReceiverReport) -> String {
         report.refused_requests,
         report.behind_millis,
         report.has_grpc_senders.into(),
-        report.is_draining.into(),
+        u64::from(report.is_draining) + u64::from(report.is_aside),
         report.room.budget_bytes,
         report.room.limit_bytes,
         report.room.is_limited_by_disk.into(),
@@ -191,6 +191,7 @@ fn parse(name: &str) -> Option<ReceiverReport> {
     let [id, process, uptime, state, address] = [(); 5].map(|()| fields.next().unwrap_or_default());
     let base = if fields.next_if_eq(&BASE_36).is_some() { 36 } else { 10 };
     let mut number = || u64::from_str_radix(fields.next()?, base).ok();
+    let mut is_aside = false;
     let report = ReceiverReport {
         id: id.parse().ok()?,
         process: u64::from_str_radix(process, 16).ok()?,
@@ -207,7 +208,8 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         refused_requests: number()?,
         behind_millis: number()?,
         has_grpc_senders: number()? > 0,
-        is_draining: number()? > 0,
+        is_draining: number().inspect(|&it| is_aside = it > 1)? > 0,
+        is_aside,
         room: LogRoom {
             budget_bytes: number()?,
             limit_bytes: number()?,

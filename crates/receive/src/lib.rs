@@ -7,7 +7,7 @@
 //! 1. `server` accepts its connection, and `connections` keeps their number and their memory bounded.
 //!    `http2` lets an idle connection do without the library's buffers. `backlog` has traces wait for those that have no place yet,
 //!    and `run_queue` and `unread` for those that others hold up. `turns` keeps handshakes from holding up the senders that are known,
-//!    and `turnover` lets a load balancer spread the connections.
+//!    and `turnover` lets a load balancer spread the connections. A slow receiver stands `aside`.
 //! 2. `access` checks the client's certificate or token. Without those, `host` keeps web sites out.
 //! 3. `route` tells from the headers which of OTLP's three protocols the client speaks.
 //! 4. `body` reads the body into memory that `pool` accounts for.
@@ -27,6 +27,7 @@
 
 mod access;
 mod allocator;
+mod aside;
 mod backlog;
 mod bad_ids;
 mod body;

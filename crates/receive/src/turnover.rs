@@ -11,6 +11,8 @@
 //! For example, a new receiver with 9,000 connections asks 300 senders a second to reconnect. Beside one other receiver, the two
 //! are within a fifth of each other after 100 s. After half an hour it asks 15 a second.
 //!
+//! A receiver that stands [aside](crate::aside) gives up all its connections, those with queues at once.
+//!
 //! A connection is *retired* only in answer to a request, by HTTP/2's `GOAWAY` or HTTP/1's `Connection: close`. No request fails by that.
 
 use std::sync::Mutex;
@@ -24,6 +26,8 @@ const PERIOD_MIN: Duration = Duration::from_secs(30);
 const PERIOD_MAX: Duration = Duration::from_secs(600);
 /// Requests come in bursts, so the retirements that were not used in this much time can still be made up for.
 const BURST: Duration = Duration::from_millis(500);
+/// A receiver that stands aside retires a connection this often.
+const ASIDE_INTERVAL: Duration = Duration::from_millis(2);
 
 /// The schedule by which one receiver retires its connections.
 pub struct Turnover {
@@ -35,6 +39,7 @@ struct Schedule {
     /// No connection is retired before this time.
     next_at: Instant,
     drain: Option<Drain>,
+    is_aside: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -47,7 +52,10 @@ struct Drain {
 impl Turnover {
     pub fn new() -> Self {
         let started_at = Instant::now();
-        Self { started_at, schedule: Mutex::new(Schedule { next_at: started_at, drain: None }) }
+        Self {
+            started_at,
+            schedule: Mutex::new(Schedule { next_at: started_at, drain: None, is_aside: false }),
+        }
     }
 
     /// Has the `open` connections retired evenly over the next `length` of time.
@@ -55,7 +63,15 @@ impl Turnover {
         let began_at = Instant::now();
         let drain = Drain { began_at, interval: length.div_f64(open.max(1) as f64) };
         let drain = (open > FEW_CONNECTIONS).then_some(drain);
-        *self.schedule.lock().unwrap() = Schedule { next_at: began_at, drain };
+        let mut schedule = self.schedule.lock().unwrap();
+        (schedule.next_at, schedule.drain) = (began_at, drain);
+    }
+
+    pub fn set_aside(&self, is_aside: bool) {
+        let mut schedule = self.schedule.lock().unwrap();
+        if std::mem::replace(&mut schedule.is_aside, is_aside) != is_aside {
+            schedule.next_at = Instant::now();
+        }
     }
 
     /// Decides whether to retire a connection that was `admitted_at` this time and has just brought a request. It is one of so many
@@ -72,6 +88,8 @@ impl Turnover {
         let mut schedule = self.schedule.lock().unwrap();
         let period = ((now - self.started_at) / 3).clamp(PERIOD_MIN, PERIOD_MAX);
         let interval = match schedule.drain {
+            _ if schedule.is_aside && schedule.next_at > now => return has_queue(),
+            _ if schedule.is_aside => ASIDE_INTERVAL,
             // A sender that has connected during the drain would only come back again.
             Some(drain) if admitted_at < drain.began_at => drain.interval,
             None if is_balanced && open > FEW_CONNECTIONS && now - admitted_at >= period / 2 => {
@@ -79,7 +97,8 @@ impl Turnover {
             }
             _ => return false,
         };
-        let is_due = schedule.next_at <= now && (schedule.drain.is_some() || !has_queue());
+        let is_due = schedule.next_at <= now
+            && (schedule.drain.is_some() || schedule.is_aside || !has_queue());
         if is_due {
             schedule.next_at = schedule.next_at.max(now - BURST) + interval;
         }

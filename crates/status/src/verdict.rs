@@ -401,6 +401,7 @@ mod tests {
             queued_millis: 0,
             connected_ago_millis: 0,
             refused_age_millis: 0,
+            is_aside: false,
             claim: None,
         };
         progress.receivers.push(ReceiverProgress {

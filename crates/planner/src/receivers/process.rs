@@ -280,6 +280,9 @@ impl Process {
         }
         if had_break || !was_accepting {
             self.saved.arrived = Moment { time: times.answered, at_millis: recovered_at };
+        } else if last.is_draining && !report.is_draining {
+            // It has stood aside, so load balancers find it anew.
+            self.saved.arrived = Moment { time: times.answered, at_millis: report.made_at() };
         }
         self.judge_health(&report, last.health, times);
         (was_accepting && !last.is_draining && (had_break || is_leaving(&report))).then_some(left)

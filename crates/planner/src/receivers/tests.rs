@@ -74,6 +74,7 @@ impl Rig {
             queued_millis: 0,
             connected_ago_millis: 0,
             refused_age_millis: 0,
+            is_aside: false,
             behind_millis: 0,
             has_grpc_senders: false,
             is_draining: false,
@@ -1052,4 +1053,21 @@ fn a_declared_failover_frees_the_log_only_once_another_receiver_is_reached() {
     rig.report(1).accepted_requests += 1;
     rig.run(60_000);
     assert_eq!(rig.outages.stranded_since(rig.time, REACH_MILLIS), rig.time);
+}
+
+#[test]
+fn a_receiver_that_has_stood_aside_ends_a_time_without_any_as_a_new_one_does() {
+    let release = |returns: fn(&mut Rig)| {
+        let mut rig = Rig::new(2);
+        rig.report(0).is_draining = true;
+        rig.run(30_000);
+        rig.release(|rig, waited| match waited {
+            2_000 => rig.kill(1),
+            22_000 => returns(rig),
+            _ => {}
+        })
+    };
+    let (wait, is_marked) = release(|rig| rig.report(0).is_draining = false);
+    let (expected, _) = release(|rig| rig.start(2));
+    assert!(is_marked && wait.abs_diff(expected) <= 1_000, "{wait} and not {expected}");
 }

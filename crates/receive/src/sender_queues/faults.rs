@@ -36,10 +36,14 @@ impl Reading<'_> {
         on_this_machine.map_or(by_wall_clocks, |it| it as i64)
     }
 
-    fn is_away(&self, report: &ReceiverReport) -> bool {
-        self.age_millis(report) > millis(AWAY_AFTER)
-            || report.is_draining
-            || report.state != ReceiverState::Ready
+    /// Whether the receiver of `report` has stopped or fallen silent.
+    pub fn is_gone(&self, report: &ReceiverReport) -> bool {
+        self.age_millis(report) > millis(AWAY_AFTER) || report.state == ReceiverState::Stopped
+    }
+
+    /// Whether senders must leave it.
+    pub fn is_away(&self, report: &ReceiverReport) -> bool {
+        self.is_gone(report) || report.is_draining || report.state != ReceiverState::Ready
     }
 
     /// Whether some receiver has had no fault in the last `period_millis`, and knows of no queue that could move on from it.
@@ -61,7 +65,12 @@ impl Reading<'_> {
         let made = -self.age_millis(report);
         // Its senders may have had queues before.
         let behind_millis = report.behind_millis as i64;
-        let is_away = self.is_away(report);
+        // One that stands aside for minutes explains a lag only while it has queues to hand on.
+        let is_resting = report.is_aside
+            && report.state == ReceiverState::Ready
+            && behind_millis < GROWTH_MILLIS_MIN
+            && !self.is_gone(report);
+        let is_away = self.is_away(report) && !is_resting;
         let absence = Fault::new(made - behind_millis, 0);
         // Senders that leave a receiver have done so one backoff after it failed.
         let absence = match self.is_first {

@@ -45,11 +45,14 @@ use tokio::time::Instant;
 
 use self::faults::Faults;
 pub use self::faults::Reading;
+pub use self::lag::GROWTH_MILLIS_MIN;
 use self::lag::{Sample, millis};
 pub use self::saturation::APPEND_DELAY_MIN;
 use self::saturation::{IN_FLIGHT_MAX, QUIET_MAX, Saturation, TROUBLE_MIN};
 pub use self::senders::Pace;
 use self::senders::Senders;
+#[cfg(test)]
+pub use self::tests_with_senders::first_report;
 use self::track::{Finding, Surroundings, Track, TrackId};
 
 /// Counts a request among those of its sender until it is dropped.

@@ -87,6 +87,17 @@ struct Outcome {
     held_millis_last: u64,
 }
 
+/// The first report of a receiver that starts at this time.
+pub async fn first_report(started_at: SystemTime) -> ReceiverReport {
+    let log = Log::new(std::sync::Arc::new(InMemory::new()));
+    let appender = log.appender(0, AppendLimits::default());
+    let now = (started_at, BootTime { boot: 1, millis: 0 });
+    let identity = Identity { now, address: "", answers_at: None };
+    let reporting = appender.report_until(identity, std::future::pending());
+    _ = tokio::time::timeout(Duration::from_millis(1), reporting).await;
+    log.reports().await.unwrap()[0]
+}
+
 impl Rig {
     fn new(habits: Habits, receivers: usize) -> Self {
         let (reports, now_millis, queue, sent, rests_until, random) = Default::default();
@@ -115,13 +126,7 @@ impl Rig {
 
     /// The report of a receiver on another machine, which has just started.
     async fn report(&self) -> ReceiverReport {
-        let log = Log::new(std::sync::Arc::new(InMemory::new()));
-        let appender = log.appender(0, AppendLimits::default());
-        let now = (self.wall_clock(), BootTime { boot: 1, millis: 0 });
-        let identity = Identity { now, address: "", answers_at: None };
-        let reporting = appender.report_until(identity, std::future::pending());
-        _ = tokio::time::timeout(Duration::from_millis(1), reporting).await;
-        log.reports().await.unwrap()[0]
+        first_report(self.wall_clock()).await
     }
 
     /// Kills all receivers, and starts others after so many `seconds`.
@@ -606,4 +611,18 @@ async fn a_connection_has_a_backlog_only_while_its_sender_has_a_queue() {
         let Process { queues, idle, .. } = &rig.receivers[0];
         assert_eq!(queues.has_backlog(&idle[0]), has_backlog);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receiver_that_stands_aside_explains_only_the_queues_that_it_has_to_hand_on() {
+    let report = first_report(SystemTime::UNIX_EPOCH).await;
+    let delay_millis = |behind_millis| {
+        let reports =
+            &[ReceiverReport { is_draining: true, is_aside: true, behind_millis, ..report }];
+        let (mut faults, now) = (Faults::default(), Instant::now());
+        let clocks = (SystemTime::UNIX_EPOCH, BootTime { boot: 1, millis: report.uptime_millis });
+        faults.take_in(&Reading { reports, now: clocks, is_first: false }, now);
+        faults.delay_millis(now)
+    };
+    assert_eq!([6_000, 300].map(delay_millis), [Some(6_000), None]);
 }

@@ -1,6 +1,6 @@
 //! What a load balancer of connections does, without a process between sender and receiver.
 
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use tokio::sync::watch;
 
@@ -8,6 +8,8 @@ use tokio::sync::watch;
 pub struct Balancer {
     pub addresses: Vec<String>,
     is_dropped: Vec<watch::Sender<bool>>,
+    /// Those that fail their readiness check get no new connections, and keep their old ones.
+    is_unready: Vec<AtomicBool>,
     zones: usize,
     /// Spreads the senders whose own server has been dropped.
     moved: AtomicUsize,
@@ -16,7 +18,14 @@ pub struct Balancer {
 impl Balancer {
     pub fn new(addresses: Vec<String>, zones: usize) -> Self {
         let is_dropped = addresses.iter().map(|_| watch::Sender::new(false)).collect();
-        Self { zones: zones.min(addresses.len()), addresses, is_dropped, moved: 0.into() }
+        let is_unready = addresses.iter().map(|_| false.into()).collect();
+        Self {
+            zones: zones.min(addresses.len()),
+            addresses,
+            is_dropped,
+            is_unready,
+            moved: 0.into(),
+        }
     }
 
     /// The server for a new connection of `sender`. It is in the sender's zone while that has one, and so many `places`
@@ -26,7 +35,9 @@ impl Balancer {
         let own = in_zone()
             .nth((sender / self.zones + places) % in_zone().len())
             .expect("no zone is empty");
-        let is_up = |server: &usize| !self.is_dropped(*server);
+        let is_up = |&server: &usize| {
+            !self.is_dropped(server) && !self.is_unready[server].load(Ordering::Relaxed)
+        };
         if is_up(&own) {
             return own;
         }
@@ -41,6 +52,10 @@ impl Balancer {
     /// Gives a server no new connections, and resets its old ones.
     pub fn drop_server(&self, server: usize) {
         self.is_dropped[server].send_replace(true);
+    }
+
+    pub fn set_ready(&self, server: usize, is_ready: bool) {
+        self.is_unready[server].store(!is_ready, Ordering::Relaxed);
     }
 
     pub fn is_dropped(&self, server: usize) -> bool {

@@ -5,7 +5,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use etg_harness::{ASSEMBLER, COLLECTOR, Node, RECEIVER, Signal};
+use etg_harness::{ASSEMBLER, COLLECTOR, Node, RECEIVER, Signal, http_get};
 use serde::{Deserialize, Serialize};
 
 use super::balancer::Balancer;
@@ -14,6 +14,7 @@ use super::usage::Watched;
 
 /// Slow nodes run for one of these, and then stand still for several.
 const SLICE: Duration = Duration::from_millis(20);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// The balancer acts this much before the failover is over, as it is only told once in each tick.
 const FAILOVER_MARGIN: Duration = Duration::from_millis(500);
 
@@ -32,6 +33,8 @@ pub struct Struck {
     lost_here: Vec<Node>,
     /// Nodes are slowed until this is dropped.
     _slowing: Option<mpsc::Sender<()>>,
+    /// The ID of a slow receiver, and what its readiness checks have found.
+    checks: Option<(usize, mpsc::Receiver<bool>)>,
 }
 
 /// The nodes that a fault can strike.
@@ -51,6 +54,7 @@ impl Victims<'_> {
                 self.here.iter().map(|it| it.node.clone()).filter(|it| nodes.contains(it)),
             )
         };
+        let mut checks = None;
         let (lost, description, slowing) = match fault {
             Fault::Loss(victim) => {
                 let (node, how) = (self.find(victim)?, if silently { "silent" } else { "killed" });
@@ -73,6 +77,7 @@ impl Victims<'_> {
             }
             Fault::SlowReceiver => {
                 let node = self.find(Victim::Busiest(RECEIVER))?;
+                checks = Some((node.id as usize, check_readiness(node.metrics.clone())));
                 (
                     Vec::new(),
                     format!("receiver {} slow", node.id),
@@ -83,7 +88,7 @@ impl Victims<'_> {
         let signal = if silently || fault == Fault::ZoneLoss { Signal::STOP } else { Signal::KILL };
         let (lost_here, at) = (here(&lost), opening.elapsed());
         lost_here.iter().try_for_each(|node| node.try_signal(signal))?;
-        Ok(Struck { blow: Blow { at, lost, description }, lost_here, _slowing: slowing })
+        Ok(Struck { blow: Blow { at, lost, description }, lost_here, _slowing: slowing, checks })
     }
 
     fn find(&self, victim: Victim) -> Result<Node> {
@@ -114,6 +119,29 @@ impl Blow {
             self.lost_receivers().for_each(|node| balancer.drop_server(node.id as usize));
         }
     }
+}
+
+impl Struck {
+    /// Has the balancer follow the readiness of a slow receiver.
+    pub fn follow_readiness(&self, balancer: &Balancer) {
+        if let Some((server, checks)) = &self.checks {
+            checks.try_iter().for_each(|is_ready| balancer.set_ready(*server, is_ready));
+        }
+    }
+}
+
+/// Tells whether the node with these `metrics` is ready, until the result is dropped. As in the chart, two checks in a row must fail.
+fn check_readiness(metrics: String) -> mpsc::Receiver<bool> {
+    let (found, checks) = mpsc::channel();
+    thread::spawn(move || {
+        let mut misses = 0;
+        while found.send(misses < 2).is_ok() {
+            thread::sleep(CHECK_INTERVAL);
+            let is_ready = http_get(&metrics, "/readyz").is_some_and(|(status, _)| status == 200);
+            misses = if is_ready { 0 } else { misses + 1 };
+        }
+    });
+    checks
 }
 
 impl Drop for Struck {
