@@ -182,7 +182,7 @@ was doing other work too. Every answer was right.
 - [A new shard](new-shard.md): it was slower than the table, which stays.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
 - [What the sale and the incident cost on a bucket](cost-of-the-incident.md): shorter waits than in version 14, and more CPU in the cluster.
-- [A slow receiver](slow-receiver.md): it costs more than a dead one, and handing its senders on was not enough.
+- [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
 - [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.

@@ -155,14 +155,23 @@ The week's cut receiver and lost machine were run alone, at 8,000 spans/s on a m
 **No evidence can end that wait sooner.** A request that rests sends no packet, and the Collector's other consumers empty its queue meanwhile. So a Collector that has caught up looks like one that still holds a request, until that is retried.
 Ten requests in flight would show that none rests, but only if it has no more than ten consumers, and a Collector that has caught up seldom has ten. Counting only tries that hang would save 7 to 20 s, but a receiver that is cut off from its log refuses at once. Only a declaration helps.
 
+With those same Collectors, the lost machine's longest wait was 28 s on 436a3c48 and 97 s now. But 1,957 and 1,892 of about 4,500 traces were not out when the runs ended, as the Collector with gRPC's defaults stayed at the lost address throughout.
+The 97 s were not traced in the plans. In that run a Collector with HTTP's defaults was there too, whose tries hang for 30 s, and in the other none was.
+
 | A machine is lost, and the Service keeps it for 45 s. Two Collectors of `deploy/senders` use HTTP, and two gRPC with all addresses | Longest wait | Later | Marked |
 |---|---|---|---|
 | Nothing is declared | 51 s | 26 s | All |
 | `--failover 10s --sender-retry 10s` | 21 s | Under 9 s | None |
 
-These two are of ce759fd7. In the second, the Collectors' last failure came 3.3 s after the loss. Without a declaration, `etg` assumes their defaults: 30 s for a try over HTTP, and a quiet sender that [may yet go there](bugs/71-receiver-not-replaced.md).
+These two are of ce759fd7, and the second took 21 s again with the pings. In it, the Collectors' last failure came 3.3 s after the loss. Without a declaration, `etg` assumes their defaults: 30 s for a try over HTTP, and a quiet sender that [may yet go there](bugs/71-receiver-not-replaced.md).
 `--failover` alone still assumes the default backoff, which is why it took 35.4 s. **The shipped configuration rests for 1.5 s at most, so it makes `--sender-retry` true as well**, and its file and the chart's values now say so.
 The chart cannot declare that by default. With any other sender, traces would be partial without a mark.
+
+## A request that is overtaken
+
+NQ1 at 6 Mbit/s left 1 of 602 traces partial without a mark, in three runs of 436a3c48 and ce759fd7. One run with the pings and the narrower rule for thin traffic had none, which proves little.
+That trace began 4 to 9 s after the link became slow, and the Collector's first uploads time out at about 9 s. So its span was probably in a request that later ones overtook, for whose retry only the Collector's own traces wait.
+[A patch](collectors-timeout.patch) has all traces wait for that retry. It was neither compiled nor run, and applies to the commit that adds it.
 
 ## Over 4,096 silent senders
 

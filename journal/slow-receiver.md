@@ -5,7 +5,7 @@
 [On many machines](where-the-time-goes.md), the senders behind one slow receiver fell 20 to 45 s behind, and all traces rightly waited for them.
 `etg-lab bench target-slow-receiver --rate 500000 --seconds 66 --receivers 6 --round-robin` shows it on one machine. One of six receivers gets a twentieth of the time, and the longest wait is 68 s. A receiver that is dead costs 35 s.
 
-**This is open.** The attempt below gained too little for its risks, and is kept as [a patch](slow-receiver.patch) for 3eea498b.
+Such a receiver now [stands aside](#standing-aside). That helped with real Collectors, and **not in that benchmark**. An earlier attempt gained too little for its risks, and is kept as [a patch](slow-receiver.patch) for 3eea498b.
 
 ## The options
 
@@ -13,8 +13,8 @@
 |---|---|
 | The receiver drains and exits | It comes back on the same machine. And a Collector that is too large for any receiver would take them down in turn |
 | It asks senders to reconnect before they lag | If the bucket is slow, all receivers do so. Each move makes a lag of up to 2.5 s the sender's usual one, which no trace then waits for |
-| **It hands lagging senders on if most receivers are well** | Built. Its stored report shows slow writes and a queue, which lets the next receiver take the sender's lag for a queue. No format changes |
-| It fails its readiness check while it is slow | Not built. Only this keeps senders from coming back |
+| It hands lagging senders on if most receivers are well | The patch. Its stored report shows slow writes and a queue, which lets the next receiver take the sender's lag for a queue. No format changes |
+| **It drains without stopping, and so fails its readiness check** | Built. Only this keeps senders from coming back |
 
 ## What the patch does
 
@@ -36,3 +36,22 @@ These are single runs on an overloaded machine. In a model of one Collector, it 
 [The turnover of connections](moving-senders.md) also moved a sender that had a queue, and then no report told the next receiver of it. By reading, traces could be partial. No trace had a late span in the run without the patch or in two runs at 12M with
 `--round-robin`, but the faults of those runs made traces wait anyway. Such a sender now stays, as whole traces come first.
 That has a price: in the run of 68 s it was probably the turnover that freed the large Collector, which now stays with the slow receiver until its queue is gone.
+
+## Standing aside
+
+A drain already moves senders with their queues, and the planner and the other receivers know what one means. So a slow receiver drains, and later ends the drain (`receive/src/aside.rs`). That removes the patch's three faults.
+
+- It begins only once the store's version is 15, when no receiver of 436a3c48 is left.
+- The last report of one that dies counts as any dead receiver's. While it lives, it excuses a lag only as long as it has a queue to hand on.
+- It holds time back for 15 s after a sender's last progress, as in any drain. That is half of the remaining wait.
+
+| One run each, on a machine with a load of 90 to 140 | Longest wait, s | Marked | Partial |
+|---|---|---|---|
+| Four real Collectors and 40,000 spans/s, behind a Service that obeys `/readyz`. One of three receivers runs for about 2 ms in 380. On ce759fd7 | 80 | 80% | 0 |
+| The same with this. That receiver had one Collector and not three, and stood aside after 15 s | 30 | 0% | 0 |
+| `target-slow-receiver --rate 250000 --seconds 66 --receivers 6 --round-robin` with this, and all threads starved for 70% of the time | 73.5 | 75% | 0 |
+
+The lab's balancer now checks the slow receiver's readiness as the chart does. In that run the receiver stood aside only after about 20 s. By then requests timed out, so traces waited for their retries and were marked.
+Why it took so long was not traced. Two likely causes were removed afterwards, **and that is not measured**: any slow write had made another receiver count as unwell, and a reading that took seconds made all reports seem old.
+
+A receiver also stands aside only once a sender has a queue of 1.5 s. One that is slow without that delays traces by its own slowness, and stays. The simulator does not run any of this.
