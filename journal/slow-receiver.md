@@ -5,7 +5,7 @@
 [On many machines](where-the-time-goes.md), the senders behind one slow receiver fell 20 to 45 s behind, and all traces rightly waited for them.
 `etg-lab bench target-slow-receiver --rate 500000 --seconds 66 --receivers 6 --round-robin` shows it on one machine. One of six receivers gets a twentieth of the time, and the longest wait is 68 s. A receiver that is dead costs 35 s.
 
-Such a receiver now [stands aside](#standing-aside). That helped with real Collectors, and **not in that benchmark**. An earlier attempt gained too little for its risks, and is kept as [a patch](slow-receiver.patch) for 3eea498b.
+Such a receiver now [stands aside](#standing-aside). That shortens the wait, but **that benchmark still misses its aims by far**. An earlier attempt gained too little for its risks, and is kept as [a patch](slow-receiver.patch) for 3eea498b.
 
 ## The options
 
@@ -45,11 +45,12 @@ A drain already moves senders with their queues, and the planner and the other r
 - The last report of one that dies counts as any dead receiver's. While it lives, it excuses a lag only as long as it has a queue to hand on.
 - It holds time back for 15 s after a sender's last progress, as in any drain. That is half of the remaining wait.
 
-| One run each, on a machine with a load of 90 to 140 | Longest wait, s | Marked | Partial |
+| One run each, on a machine with a load of 40 to 140 | Longest wait, s | Marked | Partial |
 |---|---|---|---|
 | Four real Collectors and 40,000 spans/s, behind a Service that obeys `/readyz`. One of three receivers runs for about 2 ms in 380. On ce759fd7 | 80 | 80% | 0 |
 | The same with this. That receiver had one Collector and not three, and stood aside after 15 s | 30 | 0% | 0 |
-| `target-slow-receiver --rate 250000 --seconds 66 --receivers 6 --round-robin` with this, and all threads starved for 70% of the time | 73.5 | 75% | 0 |
+| `target-slow-receiver --rate 250000 --seconds 66 --receivers 6 --round-robin` on ce759fd7, with threads starved for 20% of the time | 224 | 75% | 0 |
+| The same with this and another seed, and threads starved for 70% of the time | 73.5 | 75% | 0 |
 
 The lab's balancer now checks the slow receiver's readiness as the chart does. In that run the receiver stood aside only after about 20 s. By then requests timed out, so traces waited for their retries and were marked.
 Why it took so long was not traced. Two likely causes were removed afterwards, **and that is not measured**: any slow write had made another receiver count as unwell, and a reading that took seconds made all reports seem old.
