@@ -252,6 +252,52 @@ mod tests {
         assert!(overtakes_pulls(Call::ListKeys(keys), true, 1).await);
     }
 
+    /// Blocks its whole thread in a call for the ends, from the first meeting at the barrier until the second.
+    struct Stalls(std::sync::Barrier);
+
+    #[async_trait]
+    impl Node for Stalls {
+        async fn call(&self, call: Call) -> Result<Answer, CallError> {
+            if matches!(call, Call::Ends(_)) {
+                self.0.wait();
+                self.0.wait();
+            }
+            Ok(Answer::Pinged)
+        }
+    }
+
+    #[tokio::test]
+    async fn the_probes_that_were_given_up_while_a_node_stalled_do_not_cost_its_other_calls() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap().into_std().unwrap();
+        let credentials = Credentials { store_id: 1, tls: None, zone: None };
+        let (address, limits) = (listener.local_addr().unwrap().to_string(), CallLimits::ASSEMBLER);
+        let remote = Remote::new(&address, &credentials, limits).unwrap();
+        let node = Arc::new(Stalls(std::sync::Barrier::new(2)));
+        let served = node.clone();
+        std::thread::spawn(move || {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            runtime.unwrap().block_on(async {
+                serve(TcpListener::from_std(listener).unwrap(), served, &credentials, limits).await
+            })
+        });
+        let meet = || {
+            let node = node.clone();
+            tokio::task::spawn_blocking(move || node.0.wait())
+        };
+        let probe = || remote.call(Call::Probe { is_leaving: false });
+        let give_up_on_probes = async {
+            meet().await.unwrap();
+            for _ in 0..12 {
+                let probes = futures::future::join_all((0..4).map(|_| probe()));
+                assert!(tokio::time::timeout(Duration::from_millis(5), probes).await.is_err());
+            }
+            meet().await.unwrap();
+            probe().await
+        };
+        let answers = tokio::join!(remote.call(Call::Ends(Vec::new())), give_up_on_probes);
+        assert_eq!(answers, (Ok(Answer::Pinged), Ok(Answer::Pinged)));
+    }
+
     struct HasSpans;
 
     #[async_trait]

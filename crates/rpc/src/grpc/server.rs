@@ -142,16 +142,17 @@ pub async fn serve(
     let planning = GlobalConcurrencyLimitLayer::new(PLANNING_CALLS_MAX).named_layer(planning);
     let control = GlobalConcurrencyLimitLayer::new(CONTROL_CALLS_MAX).named_layer(control);
     let mut certificates = credentials.tls.as_ref().map(Tls::subscribe);
+    // Twice, as abandoned calls linger for a moment.
+    let streams_max = 2 * (limits.calls_per_caller + PLANNING_CALLS_MAX) + CONTROL_CALLS_PER_CALLER;
     // A server's certificates are fixed, so a new one takes over the socket when they are replaced.
     // The connections of the former server go on in their own tasks, under the same limits.
     loop {
         let mut server = Server::builder()
             .http2_keepalive_interval(Some(IDLE_KEEPALIVE_INTERVAL))
-            // Twice, as abandoned calls linger for a moment.
-            .max_concurrent_streams(
-                (2 * (limits.calls_per_caller + PLANNING_CALLS_MAX) + CONTROL_CALLS_PER_CALLER)
-                    as u32,
-            )
+            .max_concurrent_streams(streams_max as u32)
+            // A node that has stalled finds all the calls and probes that were given up meanwhile. By default, 20 of those
+            // would pass for an attack, and end the connection with all the calls that are still wanted.
+            .http2_max_pending_accept_reset_streams(Some(2 * streams_max))
             .http2_max_header_list_size(HEADER_BYTES_MAX)
             .initial_connection_window_size(128 << 10);
         if let Some(certificates) = &mut certificates {
