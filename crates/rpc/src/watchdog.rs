@@ -10,6 +10,8 @@
 //! Nor would another do better when the store is slow for all, as it is while they catch up on a backlog. A takeover
 //! then only adds to the load. So an assembler takes over from one that is stuck only if its own steps go much faster.
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -19,6 +21,9 @@ use crate::slowest::Slowest;
 
 /// Two failures in a row make an assembler stuck, and one does not.
 const FAILURE_COUNTS_AS: Duration = Duration::from_millis(350);
+
+/// A thread that has not paused in its computing for this long is probably waiting for a disk that hangs.
+const COMPUTING_MAX: Duration = Duration::from_secs(3);
 
 /// The steps that are under way.
 #[derive(Default)]
@@ -35,8 +40,11 @@ pub struct Step(Arc<Mutex<Instant>>, Arc<Slowest>);
 impl Watchdog {
     /// Starts timing a step.
     pub fn step(&self) -> Step {
-        let (alive_at, mut steps) =
-            (Arc::new(Mutex::new(Instant::now())), self.steps.lock().unwrap());
+        self.step_from(Instant::now())
+    }
+
+    fn step_from(&self, alive_at: Instant) -> Step {
+        let (alive_at, mut steps) = (Arc::new(Mutex::new(alive_at)), self.steps.lock().unwrap());
         steps.retain(|step| step.strong_count() > 0);
         steps.push(Arc::downgrade(&alive_at));
         Step(alive_at, self.slowest.clone())
@@ -48,6 +56,16 @@ impl Watchdog {
         let outcome = work.await;
         step.refresh();
         outcome
+    }
+
+    /// Runs `work`, which computes on another thread than the one that answers probes. It is stalled if it blocks that for long.
+    pub async fn computing<T>(&self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        poll_fn(|context| {
+            let _step = self.step_from(Instant::now() + COMPUTING_MAX);
+            work.as_mut().poll(context)
+        })
+        .await
     }
 
     /// The longest that any step has now been without a sign of life. The progress of other steps is no
@@ -75,5 +93,27 @@ impl Step {
     /// Records a sign of life.
     pub fn refresh(&self) {
         self.1.record(std::mem::replace(&mut *self.0.lock().unwrap(), Instant::now()).elapsed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn work_is_stalled_only_while_it_blocks_its_thread_for_long() {
+        let (watchdog, second) = (Watchdog::default(), Duration::from_secs(1));
+        let block_for = |time| _ = tokio::time::advance(time).now_or_never();
+        let work = async {
+            tokio::time::sleep(10 * COMPUTING_MAX).await;
+            block_for(COMPUTING_MAX);
+            assert_eq!(watchdog.stalled(), Duration::ZERO);
+            block_for(second);
+            assert_eq!(watchdog.stalled(), second);
+        };
+        watchdog.computing(work).await;
+        assert_eq!(watchdog.stalled_lately(), Duration::ZERO);
     }
 }

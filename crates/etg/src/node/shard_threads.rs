@@ -10,8 +10,9 @@ use tokio::runtime::{Builder, Runtime};
 use super::suspension;
 use crate::allocator;
 
-/// A pool of threads. An assembler whose budget has room for only one step at a time has none.
+/// A pool of threads. Even the smallest assembler has one, since a step can compute for longer than a probe may take.
 pub struct ShardThreads {
+    /// It is `None` only while it is dropped.
     pool: Option<Runtime>,
     /// How many shards can compute at once.
     pub count: usize,
@@ -20,12 +21,11 @@ pub struct ShardThreads {
 impl ShardThreads {
     /// For an assembler that has the memory for so many `steps` at once.
     pub fn new(steps: usize) -> io::Result<Self> {
-        if steps == 1 {
-            return Ok(Self { pool: None, count: 1 });
-        }
         let count = steps.min(std::thread::available_parallelism().map_or(1, NonZero::get));
-        // Threads that share a heap wait for its lock.
-        allocator::use_heaps(1 + count);
+        // Threads that share a heap wait for its lock. But a budget for one step has no room for a second heap.
+        if steps > 1 {
+            allocator::use_heaps(1 + count);
+        }
         let mut builder = Builder::new_multi_thread();
         builder.worker_threads(count).max_blocking_threads(16).thread_name("shard");
         Ok(Self { pool: Some(builder.enable_all().build()?), count })
@@ -33,7 +33,7 @@ impl ShardThreads {
 
     /// Runs `work` until it ends or the result is dropped. A panic is passed on to the caller.
     pub fn execute(&self, work: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
-        let Some(pool) = &self.pool else { return work };
+        let pool = self.pool.as_ref().expect("it is not dropped yet");
         let (work, handle) = suspension::guarded(work).remote_handle();
         pool.spawn(work);
         handle.boxed()
@@ -45,5 +45,18 @@ impl Drop for ShardThreads {
         if let Some(pool) = self.pool.take() {
             pool.shutdown_background();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn not_even_the_smallest_assembler_computes_on_the_thread_that_answers_probes() {
+        let (threads, own) = (ShardThreads::new(1).unwrap(), std::thread::current().id());
+        threads
+            .execute(Box::pin(async move { assert_ne!(std::thread::current().id(), own) }))
+            .await;
     }
 }
