@@ -2,15 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use etg_core::{Gaps, PartSummary, Sharding, Tallies, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::Shard;
 use etg_store::StoredPlan;
-use tokio::sync::{Notify, OnceCell, mpsc, oneshot};
+use tokio::sync::{Notify, OnceCell, mpsc, oneshot, watch};
 
 /// A table is dropped once its shard has gone to others for so many windows.
 const IDLE_WINDOWS_MAX: u64 = 8;
+
+/// A new leader has asked for the unfinished parts again by then.
+const UNWANTED_AFTER: Duration = Duration::from_secs(3);
 
 pub type Reply = oneshot::Sender<(PartSummary, Tallies)>;
 
@@ -40,12 +44,35 @@ struct Queue {
     window: WindowId,
     /// Why the shard's table was last dropped.
     failure: Arc<Mutex<Option<CallError>>>,
+    /// Each call marks this as changed, and then holds a receiver for as long as it waits.
+    callers: watch::Sender<()>,
 }
 
 /// Who works through the queue of one shard.
 pub struct Worker {
     pub shard: Shard,
     pub failure: Arc<Mutex<Option<CallError>>>,
+    callers: watch::Sender<()>,
+}
+
+impl Worker {
+    /// Whether a call waits for a part of its shard.
+    pub fn is_wanted(&self) -> bool {
+        !self.callers.is_closed()
+    }
+
+    /// Returns once no call has waited for a part of its shard for some seconds, as when the shard's owner has recovered.
+    pub async fn until_unwanted(&self) {
+        loop {
+            self.callers.closed().await;
+            let mut calls = self.callers.subscribe();
+            let is_quiet = tokio::time::timeout(UNWANTED_AFTER, calls.changed()).await.is_err();
+            drop(calls);
+            if is_quiet && !self.is_wanted() {
+                return;
+            }
+        }
+    }
 }
 
 impl Tables {
@@ -71,30 +98,31 @@ impl Tables {
         published: Option<Box<PartSummary>>,
     ) -> Result<(PartSummary, Tallies), CallError> {
         let (reply, answer) = oneshot::channel();
-        let failure = {
+        let (failure, _waiting) = {
             let mut queues = self.queues.lock().unwrap();
             let (table, window) = (plan.table.as_ref().expect("the plan has a table"), plan.window);
             let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
                 let ((requests, queued), failure) =
                     (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
-                self.unstarted
-                    .lock()
-                    .unwrap()
-                    .push((Worker { shard, failure: failure.clone() }, queued));
+                let callers = watch::Sender::new(());
+                let worker = Worker { shard, failure: failure.clone(), callers: callers.clone() };
+                self.unstarted.lock().unwrap().push((worker, queued));
                 self.has_unstarted.notify_one();
-                Queue { requests, window, failure }
+                Queue { requests, window, failure, callers }
             });
             let (follows, failure) = (table.follows, queue.failure.clone());
             // The tables of an earlier sharding are done once all its windows are finished.
             let since = Some(table.sharding.since).filter(|&it| it <= plan.finished_below);
             let finished_below = plan.finished_below;
             queue.window = queue.window.max(window);
+            let waiting = queue.callers.subscribe();
+            queue.callers.send_replace(());
             _ = queue.requests.send(Request { plan, gaps, published, reply });
             queues.retain(|(sharding, _), queue| {
                 queue.window.0 + IDLE_WINDOWS_MAX >= follows.min(finished_below).0
                     && Some(sharding.since) >= since
             });
-            failure
+            (failure, waiting)
         };
         let dropped = || CallError::Declined("it has dropped its table".into());
         answer.await.map_err(|_| failure.lock().unwrap().clone().unwrap_or_else(dropped))
