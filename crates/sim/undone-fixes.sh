@@ -266,7 +266,7 @@ plant 50-shards-share-nothing stands_in_for_fifteen \
 file=assembler/src/table/mod.rs
 plant 50-shards-share-nothing '' 'self.let_go()' '()'
 file=assembler/src/table/rows.rs
-plant 50-shards-share-nothing '' '(2 * filter_bytes / 1024).clamp(32, 1024)' '1024'
+plant 50-shards-share-nothing '' '(2 * filter_bytes).min(MAP_BYTES_MAX)' 'MAP_BYTES_MAX'
 plant 50-shards-share-nothing '' 'self.slots.shrink_to_fit()' '()'
 
 file=query/src/follow/reading.rs

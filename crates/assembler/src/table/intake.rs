@@ -1,6 +1,6 @@
 //! Takes pulled entries into their rows, and their spans into the arena.
 //!
-//! A row has 16 bytes for each of its spans, and moves to and from the temporary database as a whole. The spans of
+//! A row has 16 bytes for each of its spans, and moves to and from the temporary files as a whole. The spans of
 //! concurrent jobs alternate in a stream, so once their rows exceed the memory, each span would decode one row and
 //! encode another. A row of some size therefore takes its entries in bulk. Until then, its chains grow here.
 //! That also spares it moving its sorted hashes for each span, which a leaked ID would do for ever in its late records.

@@ -121,7 +121,7 @@ impl Table<'_> {
         encoded: &[u8],
     ) -> Result<(), SpillError> {
         let entry = |&bytes: &[u8; Entry::BYTES]| Entry::from_bytes(bytes);
-        // A row may have to be fetched from the database, so it takes all its entries at once.
+        // A row may have to be fetched from a temporary file, so it takes all its entries at once.
         for same in encoded.as_chunks().0.chunk_by(|a, b| entry(a).key == entry(b).key) {
             let key = entry(&same[0]).key;
             if keys.binary_search(&key).is_ok() {

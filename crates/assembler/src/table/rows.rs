@@ -1,4 +1,4 @@
-//! The rows of a table, by key. Those that do not fit its memory are in a temporary database.
+//! The rows of a table, by key. Those that do not fit its memory overflow into temporary files.
 
 use std::hash::{BuildHasherDefault, Hasher};
 use std::io;
@@ -6,11 +6,10 @@ use std::ops::RangeInclusive;
 
 use etg_core::WindowId;
 use etg_index::FingerprintSet;
-use etg_lsm::Extent;
+use etg_lsm::{Extent, Label, SpilledMap};
 use etg_span::{TraceId, TraceKey};
 use etg_stream::LogicalTime;
 use etg_table::{BlockId, Row};
-use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
 use super::last_survey::LastSurvey;
@@ -21,7 +20,11 @@ const OVERHEAD_BYTES: usize = 128;
 const FILTER_DIVISOR: usize = 8;
 /// A usual row takes no more memory than this.
 const USUAL_ROW_BYTES: usize = 700;
-/// One query looks at about so many rows, which takes a few milliseconds.
+/// The map of the overflow takes twice as much as the filter, up to this. That is not counted.
+const MAP_BYTES_MAX: usize = 1 << 20;
+/// The buffer for an encoded row keeps no more memory than this between two uses.
+const ENCODED_BYTES_KEPT: usize = 4 << 10;
+/// One scan looks at about so many rows, which takes a few milliseconds.
 const SCANNED_ROWS: u64 = 16 << 10;
 
 /// A map whose keys are hashes already. Its order depends on nothing but its history.
@@ -163,19 +166,21 @@ impl Sizes {
 #[derive(Default)]
 pub struct Rows {
     slots: KeyMap<Slot>,
-    /// Of all rows. Those in the database take no memory.
+    /// Of all rows. Those in the overflow take no memory.
     sizes: Sizes,
     bytes_max: usize,
     uses: u64,
-    /// How often it has asked the database for a key or put one there.
+    /// How often it has asked the overflow for a key or put one there.
     moves: u64,
     overflow: Option<Overflow>,
 }
 
 struct Overflow {
-    database: Connection,
-    count: u64,
-    /// Has every key in the database, so that the spans of healthy traces cost no query.
+    /// The encoded rows of each key, labelled with their [`UnsavedFrom`].
+    map: SpilledMap,
+    /// It is empty between two uses.
+    encoded: Vec<u8>,
+    /// Has every key in the overflow, so that the spans of healthy traces cost no lookup.
     filter: FingerprintSet,
     /// How many keys the filter has had, and how much memory it has.
     filtered: (u64, usize),
@@ -201,7 +206,7 @@ impl Rows {
         self.bytes_max / USUAL_ROW_BYTES
     }
 
-    /// How often it has used the database.
+    /// How often it has used the overflow.
     pub fn moves(&self) -> u64 {
         self.moves
     }
@@ -213,24 +218,37 @@ impl Rows {
             || self.overflow.as_ref().is_some_and(|it| it.filter.may_contain(key.fingerprint()))
     }
 
+    /// Whether it has rows with `key` in memory.
+    pub fn is_in_memory(&self, key: TraceKey) -> bool {
+        self.slots.contains_key(&key.0)
+    }
+
     /// The row of `id`, if it is in memory.
     #[inline]
     pub fn peek(&self, key: TraceKey, id: TraceId) -> Option<&Kept> {
         self.slots.get(&key.0)?.rows.iter().find(|it| it.row.id == id)
     }
 
-    /// Calls a function on the row of `id`, if there is one. A row in the database stays there, which takes a quarter of the time.
+    /// Calls a function on the row of `id`, if there is one. A row in the overflow stays there, which saves its writing.
     pub fn view<T>(
         &mut self,
         key: TraceKey,
         id: TraceId,
         look: impl FnOnce(&Kept) -> T,
     ) -> io::Result<Option<T>> {
-        let stored = self.overflow.as_ref().filter(|_| !self.slots.contains_key(&key.0));
-        let Some(overflow) = stored else { return Ok(self.peek(key, id).map(look)) };
-        let rows = overflow.get(key).map_err(io::Error::other)?;
-        self.moves += 1;
-        Ok(rows.iter().find(|it| it.row.id == id).map(look))
+        self.view_key(key, |rows| rows.iter().find(|it| it.row.id == id).map(look))
+    }
+
+    /// As [`Self::view`], for all rows that have `key`.
+    pub fn view_key<T>(&mut self, key: TraceKey, look: impl FnOnce(&[Kept]) -> T) -> io::Result<T> {
+        Ok(match (self.slots.get(&key.0), &mut self.overflow) {
+            (Some(slot), _) => look(&slot.rows),
+            (None, None) => look(&[]),
+            (None, Some(overflow)) => {
+                self.moves += 1;
+                look(&overflow.rows(key, SpilledMap::get)?)
+            }
+        })
     }
 
     /// Lets `change` see, change, add and remove the rows that have `key`.
@@ -244,7 +262,7 @@ impl Rows {
         let uses = self.uses;
         let slot = match self.slots.get_mut(&key.0) {
             Some(slot) => slot,
-            None => self.fetch(key).map_err(io::Error::other)?,
+            None => self.fetch(key)?,
         };
         let result = change(&mut slot.rows);
         let (after, is_empty) = (Sizes::of(&slot.rows), slot.rows.is_empty());
@@ -256,15 +274,15 @@ impl Rows {
             return Ok(result);
         }
         if self.bytes() > self.bytes_max && self.slots.len() > 1 {
-            self.evict().map_err(io::Error::other)?;
+            self.evict()?;
         }
         Ok(result)
     }
 
-    /// Makes the slot of `key`, with the rows that the database has.
-    fn fetch(&mut self, key: TraceKey) -> rusqlite::Result<&mut Slot> {
-        let rows = self.overflow.as_mut().map(|it| it.take(key)).transpose()?;
-        self.overflow.take_if(|it| it.count == 0);
+    /// Makes the slot of `key`, with the rows that the overflow has.
+    fn fetch(&mut self, key: TraceKey) -> io::Result<&mut Slot> {
+        let rows = self.overflow.as_mut().map(|it| it.rows(key, SpilledMap::take)).transpose()?;
+        self.overflow.take_if(|it| it.map.count() == 0);
         self.moves += u64::from(rows.is_some());
         let rows = rows.unwrap_or_default();
         let sizes = Sizes { memory: 0, ..Sizes::of(&rows) };
@@ -297,22 +315,22 @@ impl Rows {
     }
 
     /// Up to `count` of the keys `from` this one on, in order, and the key to go on from unless those are all. If `unsaved` is
-    /// given, only keys that may have an [unsaved](Kept::is_unsaved) row count. One call looks at a small share of a large database.
+    /// given, only keys that may have an [unsaved](Kept::is_unsaved) row count. One call looks at a small share of a large overflow.
     pub fn keys(
         &mut self,
         unsaved: Option<(LogicalTime, u32)>,
         from: TraceKey,
         count: usize,
     ) -> io::Result<(Vec<TraceKey>, Option<TraceKey>)> {
-        let shares = self.overflow.as_ref().map_or(0, |it| it.count / SCANNED_ROWS) + 1;
+        let shares = self.overflow.as_ref().map_or(0, |it| it.map.count() / SCANNED_ROWS) + 1;
         let scanned = from..=TraceKey(from.0.saturating_add(u64::MAX / shares));
         let slots = self.slots.iter().filter(|it| scanned.contains(&TraceKey(*it.0)));
         let is_wanted = |kept: &Kept| unsaved.is_none_or(|it| kept.is_unsaved(it));
         let slots = slots.filter(|(_, slot)| slot.rows.iter().any(is_wanted));
         let mut keys = Vec::from_iter(slots.map(|(&key, _)| TraceKey(key)));
         if let Some(overflow) = &self.overflow {
-            keys.extend(overflow.keys(unsaved, &scanned, count).map_err(io::Error::other)?);
-            self.moves += overflow.count / shares / 8;
+            keys.extend(overflow.keys(unsaved, &scanned, count)?);
+            self.moves += overflow.map.count() / shares / 8;
         }
         keys.sort_unstable();
         keys.truncate(count);
@@ -331,15 +349,15 @@ impl Rows {
         self.sizes.saved
     }
 
-    /// Moves the least recently used rows into the database, until an eighth of the memory is free.
+    /// Moves the least recently used rows into the overflow, until an eighth of the memory is free.
     #[cold]
-    fn evict(&mut self) -> rusqlite::Result<()> {
+    fn evict(&mut self) -> io::Result<()> {
         let mut by_use = Vec::from_iter(self.slots.iter().map(|(&key, slot)| (slot.used_at, key)));
         by_use.sort_unstable();
         by_use.pop();
         let overflow = match &mut self.overflow {
             Some(overflow) => overflow,
-            None => self.overflow.insert(Overflow::new(self.bytes_max / FILTER_DIVISOR)?),
+            None => self.overflow.insert(Overflow::new(self.bytes_max / FILTER_DIVISOR)),
         };
         for (_, key) in by_use {
             let slot = self.slots.remove(&key).expect("it was just listed");
@@ -354,103 +372,112 @@ impl Rows {
     }
 }
 
-/// SQLite's integers have a sign. This keeps the order of keys.
-fn to_sql(key: TraceKey) -> i64 {
-    key.0 as i64 ^ i64::MIN
+/// What a scan must know of the rows with one key to tell whether one of them may be [unsaved](Kept::is_unsaved).
+struct UnsavedFrom {
+    /// The least of their [`Kept::saved_in`].
+    saved_in: Option<u32>,
+    /// The least of each [`Kept::oldest`], or the end of time.
+    oldest: [u64; 2],
 }
 
-fn from_sql(key: i64) -> TraceKey {
-    TraceKey((key ^ i64::MIN) as u64)
+impl UnsavedFrom {
+    fn of(rows: &[Kept]) -> Self {
+        let least = |which: usize| rows.iter().filter_map(|it| it.oldest()[which]).min();
+        Self {
+            saved_in: rows.iter().map(|it| it.saved_in).min().flatten(),
+            oldest: [0, 1].map(|which| least(which).map_or(u64::MAX, |it| it.0)),
+        }
+    }
+
+    fn to_label(&self) -> Label {
+        let mut label = Label::default();
+        label[..4].copy_from_slice(&self.saved_in.unwrap_or(u32::MAX).to_le_bytes());
+        label[4..].copy_from_slice(self.oldest.map(u64::to_le_bytes).as_flattened());
+        label
+    }
+
+    fn from_label(label: &Label) -> Self {
+        let (saved_in, oldest) = label.split_first_chunk().expect("a label is longer");
+        Self {
+            saved_in: Some(u32::from_le_bytes(*saved_in)).filter(|&it| it != u32::MAX),
+            oldest: [0, 1].map(|which| u64::from_le_bytes(oldest.as_chunks().0[which])),
+        }
+    }
+
+    fn may_be_unsaved(&self, (before, epoch): (LogicalTime, u32)) -> bool {
+        self.oldest[usize::from(self.saved_in == Some(epoch))] < before.0
+    }
 }
 
 impl Overflow {
-    fn new(filter_bytes: usize) -> rusqlite::Result<Self> {
-        // An empty name makes a private file, which is deleted when it is closed. Nothing in it need survive, so
-        // its one transaction is never committed.
-        let database = Connection::open("")?;
-        let cache_kib = (2 * filter_bytes / 1024).clamp(32, 1024);
-        database.execute_batch(&format!(
-            "PRAGMA journal_mode = OFF; PRAGMA cache_size = -{cache_kib};
-             CREATE TABLE rows (key INTEGER PRIMARY KEY, saved_in, oldest, gained, rows BLOB); BEGIN",
-        ))?;
-        Ok(Self {
-            database,
-            count: 0,
+    fn new(filter_bytes: usize) -> Self {
+        Self {
+            map: SpilledMap::new((2 * filter_bytes).min(MAP_BYTES_MAX)),
+            encoded: Vec::new(),
             // A list of its members would grow to 512 KiB in every table, however little memory that has.
             filter: FingerprintSet::new(u32::MAX.into(), filter_bytes).unlisted(),
             filtered: (0, filter_bytes),
-        })
+        }
     }
 
-    fn put(&mut self, key: TraceKey, rows: &[Kept]) -> rusqlite::Result<()> {
-        let encoded = postcard::to_stdvec(rows).expect("rows are plain data");
-        let [oldest, gained] =
-            [0, 1].map(|n| rows.iter().filter_map(|it| Some(it.oldest()[n]?.0 as i64)).min());
-        let saved_in = rows.iter().map(|it| it.saved_in).min().flatten();
-        self.database.prepare_cached("INSERT INTO rows VALUES (?, ?, ?, ?, ?)")?.execute((
-            to_sql(key),
-            saved_in,
-            oldest,
-            gained,
-            encoded,
-        ))?;
+    fn put(&mut self, key: TraceKey, rows: &[Kept]) -> io::Result<()> {
+        self.encoded = postcard::to_extend(rows, std::mem::take(&mut self.encoded))
+            .expect("rows are plain data");
+        self.map.insert(key.0, UnsavedFrom::of(rows).to_label(), &self.encoded)?;
+        self.encoded.clear();
+        self.encoded.shrink_to(ENCODED_BYTES_KEPT);
         // A row that comes back does not crowd the filter any further.
         self.filtered.0 += u64::from(!self.filter.may_contain(key.fingerprint()));
         self.filter.insert(key.fingerprint());
-        self.count += 1;
         Ok(())
     }
 
-    fn get(&self, key: TraceKey) -> rusqlite::Result<Vec<Kept>> {
-        if !self.filter.may_contain(key.fingerprint()) {
+    /// The rows with `key`, which `read` gets or takes from the map.
+    fn rows(
+        &mut self,
+        key: TraceKey,
+        read: impl FnOnce(&mut SpilledMap, u64, &mut Vec<u8>) -> io::Result<bool>,
+    ) -> io::Result<Vec<Kept>> {
+        if !self.filter.may_contain(key.fingerprint())
+            || !read(&mut self.map, key.0, &mut self.encoded)?
+        {
             return Ok(Vec::new());
         }
-        let decode = |found: &rusqlite::Row| {
-            Ok(postcard::from_bytes(found.get_ref(0)?.as_blob()?).expect("we encoded it"))
-        };
-        let mut select = self.database.prepare_cached("SELECT rows FROM rows WHERE key = ?")?;
-        Ok(select.query_row([to_sql(key)], decode).optional()?.unwrap_or_default())
-    }
-
-    fn take(&mut self, key: TraceKey) -> rusqlite::Result<Vec<Kept>> {
-        let rows = self.get(key)?;
-        if !rows.is_empty() {
-            self.database
-                .prepare_cached("DELETE FROM rows WHERE key = ?")?
-                .execute([to_sql(key)])?;
-            self.count -= 1;
-        }
+        let rows = postcard::from_bytes(&self.encoded).expect("we encoded it");
+        self.encoded.clear();
+        self.encoded.shrink_to(ENCODED_BYTES_KEPT);
         Ok(rows)
     }
 
     fn keys(
         &self,
         unsaved: Option<(LogicalTime, u32)>,
-        keys: &RangeInclusive<TraceKey>,
+        scanned: &RangeInclusive<TraceKey>,
         count: usize,
-    ) -> rusqlite::Result<Vec<TraceKey>> {
-        let mut select = self.database.prepare_cached(
-            "SELECT key FROM rows WHERE key BETWEEN ?1 AND ?2
-             AND (?4 IS NULL OR iif(saved_in IS ?3, gained, oldest) < ?4) ORDER BY key LIMIT ?5",
-        )?;
-        let (before, epoch) = unsaved.map(|(before, epoch)| (before.0 as i64, epoch)).unzip();
-        let values = (to_sql(*keys.start()), to_sql(*keys.end()), epoch, before, count as i64);
-        select.query_map(values, |it| it.get(0).map(from_sql))?.collect()
+    ) -> io::Result<Vec<TraceKey>> {
+        let mut keys = Vec::new();
+        self.map.scan(scanned.start().0, |key, label| {
+            let is_scanned = key <= scanned.end().0 && keys.len() < count;
+            if is_scanned
+                && unsaved.is_none_or(|it| UnsavedFrom::from_label(label).may_be_unsaved(it))
+            {
+                keys.push(TraceKey(key));
+            }
+            is_scanned
+        })?;
+        Ok(keys)
     }
 
     /// A filter cannot forget, so it is made anew once it is crowded, and mostly with keys that have left.
-    fn refresh_filter(&mut self) -> rusqlite::Result<()> {
+    fn refresh_filter(&mut self) -> io::Result<()> {
         let (filtered, filter_bytes) = self.filtered;
-        if filtered > 2 * self.count && filtered > filter_bytes as u64 / 2 {
+        if filtered > 2 * self.map.count() && filtered > filter_bytes as u64 / 2 {
             self.filter.clear();
-            for key in self
-                .database
-                .prepare("SELECT key FROM rows")?
-                .query_map([], |it| it.get::<_, i64>(0))?
-            {
-                self.filter.insert(from_sql(key?).fingerprint());
-            }
-            self.filtered.0 = self.count;
+            self.map.scan(0, |key, _| {
+                self.filter.insert(TraceKey(key).fingerprint());
+                true
+            })?;
+            self.filtered.0 = self.map.count();
         }
         Ok(())
     }
@@ -467,7 +494,7 @@ mod tests {
 
     use super::*;
 
-    /// Every two traces share a key, and half of the keys are negative in the database.
+    /// Every two traces share a key.
     fn trace(number: u64) -> (TraceKey, TraceId) {
         (
             TraceKey((number / 2 + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15)),

@@ -81,7 +81,7 @@ impl Table<'_> {
 
     /// Touches those of `ids` that have a row in `group` which `is_wanted`. It returns the rows that `must_wait` instead.
     ///
-    /// In a wave most rows are in the database, and most of those belong to a later piece. So this changes and moves none.
+    /// In a wave most rows are in temporary files, and most of those belong to a later piece. So this changes and moves none.
     fn touch_among(
         &mut self,
         window: &Window<'_>,
