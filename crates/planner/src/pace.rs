@@ -10,8 +10,9 @@ use super::history::Summary;
 pub(super) const SUMMARIES_MAX: usize = 32 << 10;
 /// Those summaries get this share of a small budget.
 const SUMMARIES_DIVISOR: u64 = 16;
-/// Rows get three sixteenths of what an assembler's budget has beyond this, and a usual one takes under 700 bytes.
-const ROWLESS_BYTES: u64 = 44 << 20;
+/// One row is admitted for each [`BUDGET_BYTES_PER_ROW`] of an assembler's budget beyond this. Rows get three sixteenths of what it has
+/// beyond 43 MiB, which is 700 bytes for each in a large budget, and 900 in the smallest. A row takes about 800 once it has a span.
+const ROWLESS_BYTES: u64 = 48 << 20;
 const BUDGET_BYTES_PER_ROW: u64 = 3_700;
 /// No more than one row is admitted for every so many bytes of [`Pace::error_bytes_max`].
 const PLANNED_BYTES_PER_ROW: usize = 128;

@@ -487,6 +487,7 @@ impl Overflow {
 mod tests {
     use std::collections::BTreeMap;
 
+    use etg_core::{ConnectionId, MEMORY_BYTES_MIN, Route};
     use etg_index::EntryHash;
     use etg_stream::LogicalTime;
     use etg_table::BlockId;
@@ -517,6 +518,22 @@ mod tests {
                 assert_eq!(listed.map_or(0, size_of_val), 0, "these bytes count towards no limit");
             }
         }
+    }
+
+    /// If a few too many are admitted, each pass over them evicts every row just before it is needed.
+    #[test]
+    fn all_rows_that_the_smallest_assembler_is_given_fit_its_memory_with_a_span_each() {
+        let (mut rows, block) = (Rows::default(), BlockId::new(WindowId(1), 0));
+        rows.set_memory(crate::AssemblerLimits::within(MEMORY_BYTES_MIN).table_bytes / 2);
+        for number in 0..etg_planner::Pace::within(MEMORY_BYTES_MIN).rows_max {
+            let ((key, id), entered) = (trace(2 * number), LogicalTime(0)..LogicalTime(1));
+            let mut row = Row::pending(id, block.window(), block, &entered);
+            row.add_ahead(block, EntryHash(4));
+            row.pulled.add(block, &entered, EntryHash(4), 100);
+            row.pulled.add_route(Route::of_connection(ConnectionId::UNKNOWN));
+            rows.insert(key, Kept::new(row)).unwrap();
+        }
+        assert!(rows.overflow.is_none());
     }
 
     proptest! {
