@@ -796,6 +796,10 @@ plant shard-is-never-handed-back a_stand_in_goes_on_while \
     'owner.node != home' 'false'
 plant shard-is-handed-back-at-once holds_on_to_a_shard \
     '(started.elapsed() * KEPT_FACTOR).clamp(kept_min, KEPT_MAX)' 'Duration::ZERO'
+file=leader/src/ejections.rs plant no-assembler-is-ejected is_slow_again_and_again \
+    'repeated.is_some() || cause == Cause::Slow' 'false'
+file=assembler/src/table/worker.rs plant needless-takeover-goes-on a_takeover_is_given_up \
+    'is_made.unwrap_or(false)' 'false'
 
 file=senders/src/outages.rs
 file=senders/src/losses.rs plant age-marks-nothing marked_by_its_own_age \

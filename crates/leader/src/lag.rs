@@ -41,6 +41,11 @@ impl Lags {
         self.0.insert(shard, Lag { node, took, late_since });
     }
 
+    /// How long the last part of `shard` has taken.
+    pub fn took(&self, shard: u32) -> Duration {
+        self.0.get(&shard).map_or(Duration::ZERO, |it| it.took)
+    }
+
     /// Whether a part for which `node` `took` so long is late.
     pub fn is_late(&self, node: usize, took: Duration) -> bool {
         took >= LATE_MIN && {

@@ -1,10 +1,10 @@
 //! How the leader runs the shards: their number, how far they get ahead of each other, and when they move.
 
-use etg_sim::Fault::{Crash, StoreSlow};
+use etg_sim::Fault::{Crash, Pause, StoreSlow};
 use etg_sim::Host::Assembler;
 use etg_sim::{CallKind, Record, Role, Script, SdkSpan, seconds};
 
-use crate::hold::failed_root;
+use crate::hold::{failed_root, timeout};
 use crate::tables::{restart_all, shard_counts, shop, store, unmarked};
 
 /// One shard is taken to keep up with so many spans a second.
@@ -118,4 +118,32 @@ fn the_shard_of_a_slow_assembler_passes_to_another_and_stays_there() {
         let [one_shard, stand_in] = [0, 2].map(|id| calls_to(&record, id, 20.0..45.0));
         assert_eq!(stand_in, 2 * one_shard, "with a delay of {delay} s");
     }
+}
+
+/// The second of four assemblers is slow for 10 s in every 30. It is kept out for 10, 40 and then 160 s.
+#[test]
+fn an_assembler_that_is_slow_again_and_again_is_kept_out_for_ever_longer() {
+    let roots = (2..480).map(|n| failed_root(f64::from(n) / 2.0));
+    let script = roots.fold(store(4).bucket_takes(0.1), |it, root| it.sdk_trace(&[root]));
+    let slow = StoreSlow(vec![Assembler(1)], seconds(3.0));
+    let starts = (5..240).step_by(30).map(f64::from);
+    let record = unmarked(&starts.fold(script, |it, at| it.fault(at..at + 10.0, slow.clone())));
+    let is_asked =
+        [20.0..35.0, 45.0..75.0, 75.0..105.0, 135.0..240.0].map(|it| calls_to(&record, 1, it) > 0);
+    assert_eq!(is_asked, [true, false, true, false]);
+}
+
+/// The assemblers have memory for one step, and look up one row at a time. So the takeover of the held traces would keep the
+/// first one's own shard waiting for long.
+#[test]
+fn a_takeover_is_given_up_once_the_owner_is_back() {
+    let held = (0..150).map(|n| timeout(1.0 + f64::from(n) / 20.0));
+    let script = held.fold(store(2).hold_seconds(50.0), |it, spans| it.sdk_trace(&spans));
+    let roots = (26..38).map(|at| failed_root(f64::from(at)));
+    let script = roots.fold(script, |it, root| it.sdk_trace(&[root])).layout(|layout| {
+        layout.assemblers.iter_mut().for_each(|it| (it.parts, it.set_bytes) = (1, 256));
+    });
+    let record = script.bucket_takes(0.1).fault(30.0..31.5, Pause(Assembler(1))).check();
+    let longest = record.progress[..12].windows(2).map(|it| it[1].0 - it[0].0).max();
+    assert!(longest < Some(seconds(6.0)), "the output stood still for {longest:?}");
 }
