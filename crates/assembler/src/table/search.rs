@@ -336,10 +336,10 @@ impl<'a> Table<'a> {
         let (mut keys, mut wanted) = (Vec::new(), Wanted::default());
         for key in BTreeSet::from_iter(looks.iter().map(|it| TraceKey(it.key))) {
             // A pending trace is tallied when it is released, so its blocks need not be read for this too.
-            let has_pending =
-                |rows: &mut Vec<Kept>| rows.iter().any(|it| it.row.as_pending().is_some());
+            let has_pending = |rows: &[Kept]| rows.iter().any(|it| it.row.as_pending().is_some());
+            // No row may move, as the table goes on after a failure here, and a row that failed to move would be lost.
             let is_pending = self.rows.may_have(key)
-                && self.rows.with_key(key, has_pending).map_err(SpillError::from)?;
+                && self.rows.view_key(key, has_pending).map_err(SpillError::from)?;
             keys.extend((!is_pending).then_some(key));
         }
         if keys.is_empty() {
