@@ -43,7 +43,7 @@ struct Queue {
     /// The newest window that was asked for.
     window: WindowId,
     /// Why the shard's table was last dropped.
-    failure: Arc<Mutex<Option<CallError>>>,
+    failure: watch::Receiver<Option<CallError>>,
     /// Each call marks this as changed, and then holds a receiver for as long as it waits.
     callers: watch::Sender<()>,
 }
@@ -51,7 +51,7 @@ struct Queue {
 /// Who works through the queue of one shard.
 pub struct Worker {
     pub shard: Shard,
-    pub failure: Arc<Mutex<Option<CallError>>>,
+    pub failure: watch::Sender<Option<CallError>>,
     callers: watch::Sender<()>,
 }
 
@@ -98,19 +98,20 @@ impl Tables {
         published: Option<Box<PartSummary>>,
     ) -> Result<(PartSummary, Tallies), CallError> {
         let (reply, answer) = oneshot::channel();
-        let (failure, _waiting) = {
+        let (mut failure, _waiting) = {
             let mut queues = self.queues.lock().unwrap();
             let (table, window) = (plan.table.as_ref().expect("the plan has a table"), plan.window);
             let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
-                let ((requests, queued), failure) =
-                    (mpsc::unbounded_channel(), Arc::<Mutex<_>>::default());
+                let ((requests, queued), (failed, failure)) =
+                    (mpsc::unbounded_channel(), watch::channel(None));
                 let callers = watch::Sender::new(());
-                let worker = Worker { shard, failure: failure.clone(), callers: callers.clone() };
+                let worker = Worker { shard, failure: failed, callers: callers.clone() };
                 self.unstarted.lock().unwrap().push((worker, queued));
                 self.has_unstarted.notify_one();
                 Queue { requests, window, failure, callers }
             });
-            let (follows, failure) = (table.follows, queue.failure.clone());
+            let (follows, mut failure) = (table.follows, queue.failure.clone());
+            failure.mark_unchanged();
             // The tables of an earlier sharding are done once all its windows are finished.
             let since = Some(table.sharding.since).filter(|&it| it <= plan.finished_below);
             let finished_below = plan.finished_below;
@@ -124,7 +125,11 @@ impl Tables {
             });
             (failure, waiting)
         };
-        let dropped = || CallError::Declined("it has dropped its table".into());
-        answer.await.map_err(|_| failure.lock().unwrap().clone().unwrap_or_else(dropped))
+        if let Ok(answer) = answer.await {
+            return Ok(answer);
+        }
+        // The worker drops the reply together with its table, and on its own thread tells the reason only afterwards.
+        let reason = failure.changed().await.ok().and_then(|()| failure.borrow().clone());
+        Err(reason.unwrap_or_else(|| CallError::Declined("it has dropped its table".into())))
     }
 }
