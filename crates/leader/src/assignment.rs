@@ -105,6 +105,12 @@ impl Assignment {
         }
     }
 
+    /// Notes which assemblers are suspected of having failed.
+    pub fn note_suspects(&mut self, mut suspects: Vec<usize>) {
+        suspects.retain(|&node| self.team.nodes().any(|it| it == node));
+        self.ejections.make_up_for(&suspects, self.team.members.len());
+    }
+
     /// Goes on with another `team`. Each shard stays with its owner, even one that has left, until its new home keeps up.
     pub fn set_team(&mut self, team: Arc<Team>) {
         for (&sharding, homes) in &mut self.homes {

@@ -6,6 +6,7 @@
 //!
 //! An ejected assembler gets no shard back and no new one, and is the last to be asked to stand in. When all are overloaded, all lose
 //! shards, and ejecting them would make that worse. So no more than about a quarter are ejected at once, and none of fewer than three.
+//! Those that are suspected of having failed count towards that quarter.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -39,6 +40,11 @@ pub enum Cause {
     Slow,
 }
 
+/// How many of so many `members` the others can stand in for.
+fn absent_max(members: usize) -> usize {
+    (members + 1) / 4
+}
+
 impl Ejections {
     /// Notes that `node`, one of so many `members`, has lost a shard for at least the time `kept`. Returns for how long that ejects it.
     pub fn on_loss(
@@ -52,12 +58,22 @@ impl Ejections {
             return None;
         }
         let repeated = last.filter(|it| it.was_back && now < it.until + FORGIVEN_AFTER);
-        let has_room = self.0.keys().filter(|&&it| self.has(it)).count() < (members + 1) / 4;
+        let has_room = self.0.keys().filter(|&&it| self.has(it)).count() < absent_max(members);
         let is_ejected = has_room && (repeated.is_some() || cause == Cause::Slow);
         let longer = repeated.filter(|_| is_ejected).map(|it| it.backoff * BACKOFF_FACTOR);
         let backoff = longer.unwrap_or_default().min(BACKOFF_MAX).max(kept);
         self.0.insert(node, Loss { backoff, until: now + backoff, is_ejected, was_back: false });
         is_ejected.then_some(backoff)
+    }
+
+    /// Ends as many ejections as it takes to make up for the `suspects` among so many `members`.
+    pub fn make_up_for(&mut self, suspects: &[usize], members: usize) {
+        let now = Instant::now();
+        let others = self.0.iter_mut().filter(|it| !suspects.contains(it.0)).map(|it| it.1);
+        let ejected = others.filter(|it| it.is_ejected && now < it.until);
+        ejected
+            .skip(absent_max(members).saturating_sub(suspects.len()))
+            .for_each(|it| it.until = now);
     }
 
     /// Notes that `node` has made a part.
@@ -109,6 +125,17 @@ mod tests {
         assert_eq!(seconds_out(&[(5, true); 5]).await, [0, 40, 160, 600, 600]);
         assert_eq!(seconds_out(&[(5, false); 3]).await, [0; 3]);
         assert_eq!(seconds_out(&[(5, true), (600, true), (5, true)]).await, [0, 40, 0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_ejection_ends_when_too_many_others_have_failed() {
+        let mut ejections = Ejections::default();
+        ejections.on_loss((0, 7), Cause::Slow, KEPT);
+        let stays = [&[0, 1][..], &[1], &[1, 2]].map(|suspects| {
+            ejections.make_up_for(suspects, 7);
+            ejections.has(0)
+        });
+        assert_eq!(stays, [true, true, false]);
     }
 
     #[tokio::test(start_paused = true)]

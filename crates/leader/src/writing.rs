@@ -117,6 +117,7 @@ impl Driver<'_> {
             (self.enclosures(plan.window).unwrap_or_default(), Vec::new());
         if let Some(table) = plan.table.as_ref().filter(|_| plan.shards > 0) {
             let assignment = &mut *self.assignment.lock().unwrap();
+            assignment.note_suspects(self.assemblers.suspects());
             assignment.begin(plan.window, (table.sharding, table.earlier_sharding));
             for (shard, enclosure) in plan.shards().zip(&enclosures) {
                 let home = assignment.returning_home(table.sharding, shard);
