@@ -16,6 +16,9 @@ const IDLE_WINDOWS_MAX: u64 = 8;
 /// A new leader has asked for the unfinished parts again by then.
 const UNWANTED_AFTER: Duration = Duration::from_secs(3);
 
+/// A table has been dropped by then, unless its worker has ended.
+const REASON_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub type Reply = oneshot::Sender<(PartSummary, Tallies)>;
 
 /// A call for the part of `plan`.
@@ -42,16 +45,29 @@ struct Queue {
     requests: mpsc::UnboundedSender<Request>,
     /// The newest window that was asked for.
     window: WindowId,
-    /// Why the shard's table was last dropped.
-    failure: watch::Receiver<Option<CallError>>,
-    /// Each call marks this as changed, and then holds a receiver for as long as it waits.
+    failure: Arc<Failure>,
+    /// Each call marks this as changed, and then holds a receiver for as long as it waits. Only the worker is woken, so the order is fixed.
     callers: watch::Sender<()>,
+}
+
+/// Why a shard's table was last dropped.
+#[derive(Default)]
+pub struct Failure {
+    reason: Mutex<Option<CallError>>,
+    is_new: Arc<Notify>,
+}
+
+impl Failure {
+    pub fn set(&self, reason: CallError) {
+        *self.reason.lock().unwrap() = Some(reason);
+        self.is_new.notify_waiters();
+    }
 }
 
 /// Who works through the queue of one shard.
 pub struct Worker {
     pub shard: Shard,
-    pub failure: watch::Sender<Option<CallError>>,
+    pub failure: Arc<Failure>,
     callers: watch::Sender<()>,
 }
 
@@ -98,24 +114,24 @@ impl Tables {
         published: Option<Box<PartSummary>>,
     ) -> Result<(PartSummary, Tallies), CallError> {
         let (reply, answer) = oneshot::channel();
-        let (mut failure, _waiting) = {
+        let (failure, has_failed, _waiting) = {
             let mut queues = self.queues.lock().unwrap();
             let (table, window) = (plan.table.as_ref().expect("the plan has a table"), plan.window);
             let queue = queues.entry((table.sharding, shard.index())).or_insert_with(|| {
-                let ((requests, queued), (failed, failure)) =
-                    (mpsc::unbounded_channel(), watch::channel(None));
+                let ((requests, queued), failure) =
+                    (mpsc::unbounded_channel(), Arc::<Failure>::default());
                 let callers = watch::Sender::new(());
-                let worker = Worker { shard, failure: failed, callers: callers.clone() };
+                let worker = Worker { shard, failure: failure.clone(), callers: callers.clone() };
                 self.unstarted.lock().unwrap().push((worker, queued));
                 self.has_unstarted.notify_one();
                 Queue { requests, window, failure, callers }
             });
-            let (follows, mut failure) = (table.follows, queue.failure.clone());
-            failure.mark_unchanged();
+            let (follows, failure) = (table.follows, queue.failure.clone());
             // The tables of an earlier sharding are done once all its windows are finished.
             let since = Some(table.sharding.since).filter(|&it| it <= plan.finished_below);
             let finished_below = plan.finished_below;
             queue.window = queue.window.max(window);
+            let has_failed = failure.is_new.clone().notified_owned();
             let waiting = queue.callers.subscribe();
             queue.callers.send_replace(());
             _ = queue.requests.send(Request { plan, gaps, published, reply });
@@ -123,13 +139,14 @@ impl Tables {
                 queue.window.0 + IDLE_WINDOWS_MAX >= follows.min(finished_below).0
                     && Some(sharding.since) >= since
             });
-            (failure, waiting)
+            (failure, has_failed, waiting)
         };
         if let Ok(answer) = answer.await {
             return Ok(answer);
         }
         // The worker drops the reply together with its table, and on its own thread tells the reason only afterwards.
-        let reason = failure.changed().await.ok().and_then(|()| failure.borrow().clone());
+        _ = tokio::time::timeout(REASON_TIMEOUT, has_failed).await;
+        let reason = failure.reason.lock().unwrap().clone();
         Err(reason.unwrap_or_else(|| CallError::Declined("it has dropped its table".into())))
     }
 }
