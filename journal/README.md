@@ -70,6 +70,7 @@ was doing other work too. Every answer was right.
 - [No leader election](no-leader-election.md): the store's "create if absent" decides each window.
 - [A long lookback](long-lookback.md): old blocks are searched through merged indexes, which are saved in the store. The table of traces has replaced them.
 - [Takeover](takeover.md): a late call is also sent to the next node, with no heartbeats.
+- [A busy assembler is not a silent one](busy-assemblers.md): probes have their own thread, a needless takeover is given up, and a slow assembler is kept out.
 - [Catching up](catching-up.md): a backlog keeps its times by sightings, and a lost horizon is read again once, by all.
 - [Finding nodes](finding-nodes.md): an ordered list of names, read again from the configuration file.
 
