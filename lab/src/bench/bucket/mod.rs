@@ -16,9 +16,9 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use etg_harness::{Fate, Proxy, S3};
 use serde::Serialize;
 
@@ -107,6 +107,13 @@ impl Bucket {
     /// The variable by which the stand-in knows a caller's role.
     pub fn variable_for(&self, role: &str) -> Option<(&'static str, String)> {
         self.stand_in.as_ref().map(|_| ("AWS_ACCESS_KEY_ID", role.into()))
+    }
+
+    /// Adds a second to each request that arrives within `length` from now.
+    pub fn slow_down(&self, length: Duration) -> Result<()> {
+        let stand_in = self.stand_in.as_ref().context("only the lab's own bucket can be slowed")?;
+        *stand_in.state.slow_until.lock().unwrap() = Instant::now() + length;
+        Ok(())
     }
 
     /// All requests so far, if this is the stand-in.

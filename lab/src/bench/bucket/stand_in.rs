@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -21,6 +21,8 @@ use super::objects::{Objects, error};
 use super::shards::{self, Shards};
 use crate::bench::server::{LOOPBACK, Server};
 
+const SLOW_REQUEST: Duration = Duration::from_secs(1);
+
 /// Dropping it stops the server.
 pub struct StandIn {
     pub server: Server,
@@ -35,6 +37,8 @@ pub struct State {
     pub counts: Mutex<Counts>,
     latency: Latency,
     started_at: Instant,
+    /// Until then, each request takes [`SLOW_REQUEST`] more.
+    pub slow_until: Mutex<Instant>,
 }
 
 impl StandIn {
@@ -47,8 +51,8 @@ impl StandIn {
         let (objects, counts) = (Arc::<Objects>::default(), Mutex::default());
         let shard = own_shard.map(|address| shards::serve(address, objects.clone())).transpose()?;
         let shards = (!shards.is_empty()).then(|| Shards::new(shards.to_vec()));
-        let state =
-            Arc::new(State { objects, shards, counts, latency, started_at: Instant::now() });
+        let (started_at, slow_until) = (Instant::now(), Mutex::new(Instant::now()));
+        let state = Arc::new(State { objects, shards, counts, latency, started_at, slow_until });
         let shared = state.clone();
         let server = Server::start("bucket", LOOPBACK, move |head, body| {
             // A write that has arrived takes effect, even if its client gives up meanwhile. A read then ends.
@@ -90,7 +94,8 @@ impl State {
         self.counts.lock().unwrap().by_class.entry(class.clone()).or_default().requests += 1;
         let fate =
             self.latency.draw(class.kind, self.started_at.elapsed(), &mut fastrand::Rng::new());
-        let before = fate.before + transfer_time(sent_bytes);
+        let is_slow = arrived_at < *self.slow_until.lock().unwrap();
+        let before = fate.before + transfer_time(sent_bytes) + SLOW_REQUEST * u32::from(is_slow);
         sleep_until((arrived_at + before).into()).await;
         let mut response = match &self.shards {
             _ if fate.is_throttled => error(StatusCode::SERVICE_UNAVAILABLE, "SlowDown"),

@@ -6,7 +6,7 @@ use std::time::Duration;
 use etg_judge::Flaw;
 use serde::Serialize;
 
-use super::demands::{Demands, JOB_SPANS, MARKED_SHARE_MAX, Recovery};
+use super::demands::{Demands, Fault, JOB_SPANS, MARKED_SHARE_MAX, Recovery};
 use super::fault::Blow;
 use super::flags::Place;
 use super::outputs::Delivery;
@@ -56,7 +56,10 @@ impl Arrivals {
         let place = &arrived.place;
         let is_target = demands.target.is_some();
         let recovery = demands.target.map_or(Recovery::TARGET, |it| it.recovery);
-        let lost_at = blow.filter(|it| is_target && it.has_lost_receivers()).map(|it| it.at);
+        let is_bucket_slow = demands.target.is_some_and(|it| it.fault == Some(Fault::SlowBucket));
+        let lost_at = blow
+            .filter(|it| is_bucket_slow || is_target && it.has_lost_receivers())
+            .map(|it| it.at);
         let is_in_recovery = |wait: &&Wait| {
             lost_at.is_some_and(|lost_at| {
                 wait.at > lost_at && wait.at - wait.length < lost_at + recovery.lasts

@@ -9,6 +9,7 @@ pub const WAIT_MAX: Duration = Duration::from_secs(10);
 pub const ZONES: u32 = 3;
 /// The value of `--failover`, which the senders' balancer keeps.
 pub const FAILOVER: Duration = Duration::from_secs(10);
+pub const SLOW_BUCKET_LASTS: Duration = Duration::from_secs(60);
 /// In a `target-*` scenario. In the others no trace may be marked.
 pub const MARKED_SHARE_MAX: f64 = 0.01;
 /// A trace of this size must come out whole and delay no other, but has no limit on its own wait.
@@ -42,7 +43,7 @@ pub struct Target {
     pub recovery: Recovery,
 }
 
-/// The time after receivers are lost in which traces may be marked, and may wait for senders to time out and retry.
+/// The time after receivers are lost or the bucket has become slow, in which traces may be marked and may wait longer.
 #[derive(Clone, Copy, Debug)]
 pub struct Recovery {
     pub lasts: Duration,
@@ -72,6 +73,8 @@ pub enum Fault {
     SlowMachine,
     /// The busiest receiver gets a twentieth of the time.
     SlowReceiver,
+    /// Each request to the bucket takes a second more, for [`SLOW_BUCKET_LASTS`].
+    SlowBucket,
 }
 
 /// The node that is lost.

@@ -9,8 +9,9 @@ use etg_harness::{ASSEMBLER, COLLECTOR, Node, RECEIVER, Signal, http_get};
 use serde::{Deserialize, Serialize};
 
 use super::balancer::Balancer;
-use super::demands::{FAILOVER, Fault, Victim, ZONES};
+use super::demands::{FAILOVER, Fault, SLOW_BUCKET_LASTS, Victim, ZONES};
 use super::usage::Watched;
+use crate::bench::bucket::Bucket;
 
 /// Slow nodes run for one of these, and then stand still for several.
 const SLICE: Duration = Duration::from_millis(20);
@@ -42,6 +43,7 @@ pub struct Victims<'a> {
     /// On all machines.
     pub all: &'a [Watched],
     pub here: &'a [Watched],
+    pub bucket: Option<&'a Bucket>,
     /// The ID of the first assembler that is in a state.
     pub in_state: &'a dyn Fn(&str) -> Result<u32>,
 }
@@ -74,6 +76,10 @@ impl Victims<'_> {
                 let description =
                     format!("collector {} and assembler {} slow", nodes[0].id, nodes[1].id);
                 (Vec::new(), description, Some(slow_down(here(&nodes), 5)))
+            }
+            Fault::SlowBucket => {
+                self.bucket.context("there is no bucket")?.slow_down(SLOW_BUCKET_LASTS)?;
+                (Vec::new(), "bucket slow".into(), None)
             }
             Fault::SlowReceiver => {
                 let node = self.find(Victim::Busiest(RECEIVER))?;

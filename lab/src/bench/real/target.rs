@@ -6,7 +6,9 @@ use std::time::Duration;
 use etg_harness::{ASSEMBLER, COLLECTOR};
 use etg_traffic::{Burst, Settings};
 
-use super::demands::{Demands, Dollars, Fault, JOB_SPANS, Layer, Recovery, Target, Victim};
+use super::demands::{
+    Demands, Dollars, Fault, JOB_SPANS, Layer, Recovery, SLOW_BUCKET_LASTS, Target, Victim,
+};
 use super::scenarios::sale;
 use crate::bench::scenario::Scenario;
 use crate::bench::setup::{Load, Setup};
@@ -130,6 +132,17 @@ pub const SCENARIOS: &[Scenario] = &[
         "target-slow-receiver",
         "target-sale, and a receiver gets a twentieth of the time. Give --round-robin",
         |setup| target(setup, calm).fault = Some(Fault::SlowReceiver),
+    ),
+    Scenario::new(
+        "target-slow-bucket",
+        "target-sale for 120 s, and after 40 s each request to the bucket takes a second more, for a minute",
+        |setup| {
+            let target = target(setup, calm);
+            let wait_max = Duration::from_secs(25);
+            target.fault = Some(Fault::SlowBucket);
+            target.recovery = Recovery { lasts: SLOW_BUCKET_LASTS, wait_max };
+            setup.seconds = 120;
+        },
     ),
     Scenario::new(
         "target-backlog",
