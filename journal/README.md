@@ -136,6 +136,7 @@ was doing other work too. Every answer was right.
 - [Four trade-offs](trade-offs.md), built both ways: an index beats keeping bytes, and the smaller side's fingerprints travel.
 - [Against the Collector](against-the-collector.md): CPU, memory and lost traces beside OpenTelemetry's tail sampler.
 - [Many machines](many-machines.md): 32M spans a second, and the sale on Kafka through faults, with the runs that went badly.
+- [The first independent checker](first-checker.md): what it found, and the twin of each scenario now that it is deleted.
 - [The independent checks](independent-check.md): every promise held against a record made from outside, twice over.
 - [The last independent check](last-independent-check.md): a third, of the finished program, which first found a deposed Kafka leader cutting traces short.
 - [Checks of holding and receiving](checks-of-holding-and-receiving.md): two more from outside, which found seven faults.

@@ -2,8 +2,8 @@
 
 The checker was written from the mission, INTERFACE.md and the documents alone, without the source or the tests, and uses
 none of `etg verify`, `generate` or `bench`. It makes its own traffic, times every write, injects faults, and compares what
-comes out, span by span, with what went in. The final run had seed 731905. This checker is not kept; the first one is, in
-[lab/src/promises/](../lab/src/promises/FINDINGS.md).
+comes out, span by span, with what went in. The final run had seed 731905. This checker is not kept, and nor is
+[the first one](first-checker.md).
 
 **All 30 scenarios passed: 158 million spans, 1,140,286 error traces, 285 faults.** Outside one gap that was made in a topic on
 purpose, no trace that kept the reach was lost, repeated, partial or out of order. An earlier run, at b85c268, found one

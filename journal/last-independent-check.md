@@ -105,7 +105,7 @@ The checker was corrected twice. No limit, timing, workload or seed changed. A s
 |---|---|---|---|
 | 2c7fc04 | 551903 | All 23, and `edges` | Every answer right. All ok but **`k-small`**: calm waits of up to 17.2 s |
 | A later build | 662014 | All 23, and `edges` | Every answer right. All ok but **`k-small`**: calm waits of up to 30.0 s |
-| 9a17a12, 2c7fc04 | 880417, 551904 | The 34 of the [first checker](../lab/src/promises/FINDINGS.md) | All held |
+| 9a17a12, 2c7fc04 | 880417, 551904 | The 34 of the [first checker](first-checker.md) | All held |
 
 `k-small` is not mended. Its collectors lack the memory for the horizon's index, so they keep their budget by reading again, and are slow.
 Only the exporters' use of the allocator has changed since that later build. Its commit is not in this repository's history, so its run

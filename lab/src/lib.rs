@@ -8,8 +8,6 @@
 //!
 //! - `bench` runs a cluster on generated traffic, with or without faults. It checks every answer,
 //!   and measures latency, CPU time, memory and network traffic.
-//! - `promises` is a second checker, written from the documents alone. It has its own traffic and
-//!   its own idea of the right answer, and injects faults at random.
 //! - `versus` measures `etg` beside the OpenTelemetry Collector's tail sampler.
 //! - `fleet` checks and measures a run that is spread over many machines.
 //! - `shop`, `replay` and `hold-model` measure how whole the traces of real OpenTelemetry SDKs come
@@ -21,7 +19,6 @@
 
 mod bench;
 mod fleet;
-mod promises;
 mod silent_peers;
 mod versus;
 
@@ -45,7 +42,6 @@ pub struct Cli {
 #[derive(clap::Subcommand)]
 enum Command {
     Bench(Box<bench::Args>),
-    Promises(promises::Args),
     Versus(versus::Args),
     #[command(subcommand)]
     Fleet(fleet::Command),
@@ -62,7 +58,6 @@ impl Cli {
     pub fn run(self, figures: &mut dyn Write) -> Result<()> {
         match self.command {
             Command::Bench(args) => bench::run(&args, &find_etg(self.etg)?, figures),
-            Command::Promises(args) => promises::run(&args, &find_etg(self.etg)?),
             Command::Versus(args) => versus::run(&args, &find_etg(self.etg)?),
             Command::Fleet(command) => fleet::run(command),
             Command::Shop(args) => {

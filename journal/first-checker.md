@@ -1,6 +1,99 @@
-# Findings
+# The first independent checker
 
-The numbers are those of [PROMISES.md](PROMISES.md). Names in `code` are scenarios of this checker. "By hand" means a
+`etg-lab promises` was written from the documents alone, with its own traffic and its own reference answer. It is deleted: CI never ran it, and each of its 33 scenarios has a twin that is kept up.
+752e084c still has it. This entry keeps its twins, its list of promises and its findings.
+
+| Its scenarios | Their twins, in [the check of streams](../lab/checks/streams/README.md) unless another place is named |
+|---|---|
+| `chaos`, `cuts`, `uneven` | `lines-faults`, `lines-up` |
+| `no-restart` | `lines-one-fault`, `lines-one-left` |
+| `giants` | `brief-small`, and the test `one_trace_of_several_budgets_in_the_longest_lines` |
+| `tiny-reach` | `lines-settings`, from 100 lines up, and the simulator, with 1 to 5 |
+| `broken-reach` | The test `a_broken_reach_spoils_no_other_trace`, without faults, and the planner's `a_trace_that_breaks_the_reach_in_lines_is_still_output` |
+| `time-healthy`, `time-chaos`, `time-cuts` | `time-calm`, `time-lines`, `time-split` |
+| `time-no-horizon`, `time-short-horizon`, `time-outages`, `time-tight` | `time-any`, `time-backlog` |
+| `bucket`, `otlp-proto`, `otlp-json` | `lines-bucket`, `records`, `time-json` |
+| `blind-planner`, `storeless-planner`, `one-fit-assembler`, `storeless-others` | `bucket-one-left`, `lines-one-left` |
+| `kafka-healthy`, `kafka-lines`, `kafka-otlp-bucket` | `planted`, `kafka-lines`, `kafka-otlp` |
+| `kafka-tight`, `kafka-broker`, `kafka-transactions` | `kafka-backlog` and `broker-blinks`, `kafka-brokers`, `kafka-transactions` |
+| `readers` | `exporters` |
+| `sale`, `sale-time`, `sale-losses`, `sale-chaos`, `sale-time-chaos` | `etg-lab bench sale`, `faults` and `soak`, with or without `--reach-time`. `brief` has a second judge, at a lower rate |
+
+## What `etg` promises
+
+Listed from the mission, INTERFACE.md, README.md and `docs/`, without sight of the source.
+[The findings](#findings) give a verdict for each number.
+
+### The five promises
+
+1. Every trace with an error span is output exactly once, with all its spans, byte for byte. Twin lines are two spans.
+2. Spans are sorted by start time as a number, then stream, then position (OTLP: nanoseconds, and last the place in the record).
+3. No trace without an error is output.
+4. Output never changes: an earlier read, or a follower's, is a prefix of any later one.
+5. The same holds across a loss of power, and nothing confirmed as saved is lost.
+6. With healthy nodes, a trace is output within 10 s after all streams pass its last span (the mission), or after it can be known whole (the documents).
+7. With a reach in time, a trace is output the reach after its first error and within 2 s more, even if nothing follows.
+8. A dead, paused or cut-off node delays traces and never cuts one short. Neither does killing everything.
+9. Work goes on while one assembler can reach the store and, for each stream, one collector.
+10. At the sale's load, no trace waits over 3 s for the loss of one node.
+11. No collector or assembler passes its memory budget (`VmHWM`), from 64MiB up, whatever the traffic.
+12. It keeps up with 2M spans/s on 16 streams and 64 collectors, with one error trace in 200, and one in 5 in a burst.
+13. The target is 32M spans/s, 256 streams and 1,024 collectors, at a small part of the usual CPU.
+
+### Streams
+
+14. Streams are the `*.log` files in bytewise order. Other files are ignored. An unfinished line counts only at the end.
+15. IDs are compared as text, and need not be random. Start times fill a `u64`. Tags may hold any byte.
+16. Exactly `error=1`, `error=true` and the error rules make an error. Look-alikes do not.
+17. Malformed lines take a position, belong to no trace and stop nothing. The limit is 1,048,576 bytes.
+18. They are counted and reported with stream and position, at a bounded rate. Empty lines are not.
+19. OTLP in protobuf and JSON is read, with its own rule for errors, its lenient forms and its limits on malformed records.
+20. OTLP fields are kept byte for byte. `cat --format otlp-json` prints a trace a line, whatever the input.
+21. With both reaches given, a trace is whole as soon as either proves it.
+22. Without a horizon, a trace that breaks the reach harms no other trace.
+23. With one, which now needs a reach in time, earlier spans are output with the trace, later ones once in a late record, and no second trace is made.
+24. The log and `etg cat` count late spans. A silent stream is named.
+
+### `etg up` and nodes
+
+25. It exits 0 when all is done and leaves no process. SIGINT and SIGTERM stop it and its nodes.
+26. It goes on from the store, without the run folder, and with any other number of collectors from 1 up.
+27. A changed reach, rule, input or set of files is refused, as is a stream that shrank, was replaced or grew after its end.
+28. It restarts dead nodes. With `--no-restart` others take over, or wait.
+29. A second `etg up` on the store does no harm.
+30. `nodes.json` lists the nodes and stays. A node's `argv` brings it back, and it exits when the work is done.
+31. `cat --follow` waits for the store, prints at once, and exits 0 after the last trace.
+32. Garbage on a port does nothing. No address but loopback is served without TLS.
+33. A jump of the wall clock does nothing.
+34. Mutual TLS, the configuration file, changing lists of nodes, copies of file streams, rolling upgrades and the chart work.
+
+### The store
+
+35. While the store is full, slow or away, traces wait. Then all come out.
+36. A bucket serves as a folder does. One that ignores `If-None-Match` is refused.
+37. Readers stop with an error before a damaged or lost part. `etg repair` rebuilds it, or refuses if the streams changed.
+38. No object changes once written. A lost plan stops readers, and a copy of it mends the store.
+39. Retention by age or size deletes whole windows, oldest first.
+40. Nothing before `etg positions`' "needed from" is read again.
+
+### Kafka
+
+41. A topic serves as streams, in lines or OTLP, with any compression. Only committed records are read.
+42. While a broker is down, traces wait.
+43. Added partitions are taken in. `--start-at-end`, `--stop-at-end` and `--stop-file` work. Two groups show the progress.
+44. Deleted records halt the work until `etg accept-gap`, and traces near the gap are unproven. A topic made anew is refused.
+45. TLS and SASL work, and no secret is logged. The topic is fetched about once.
+
+### Beyond the store
+
+46. The Kafka exporter delivers each trace and late record exactly once, keyed by ID, through crashes and with a spare.
+47. It cuts large traces into pieces and fragments, and drops nothing.
+48. The OTLP exporter delivers at least once, retries, notes rejections, and exits 1 on other answers.
+49. `etg query` serves the page and Jaeger's API, with or without a cluster, within its memory.
+
+## Findings
+
+The numbers are those of the list above. Names in `code` are scenarios of this checker. "By hand" means a
 one-off trial that this checker does not repeat. To run every scenario (20 minutes, 8 GB of scratch space):
 
     etg-lab promises --scratch DIR --seed 1 [SCENARIO..]
@@ -8,12 +101,12 @@ one-off trial that this checker does not repeat. To run every scenario (20 minut
 Each scenario ends by spoiling its own real output (a trace dropped, repeated, cut short, misordered, and one added
 that has no error), and fails unless the judge names each. Waits count only while the load is below the number of cores.
 
-## Since this report
+### Since this report
 
 Added by the project. B6 and B7 were fixed, each with a test. All 34 scenarios then ran again, unchanged, on 1113ec8 with seed 9,
 and all held. In `one-fit-assembler` the longest wait was 4.0 s, and 5.2 s with seed 4, which had given 27 s.
 
-## Runs
+### Runs
 
 All 34 scenarios ran on 5122d0b (seed 1) and b85c268 (seed 4), and on 8e485ff with seeds 1 to 3 between them. **No answer
 was wrong, and no node passed its budget.** The trials by hand ran on 8e485ff; those for refusals, lost plans and a
@@ -23,7 +116,7 @@ The machine had 32 cores and a load of 30 to 120, so only one wait counts: `sale
 longest on b85c268, at a load of about 50: `sale` 0.93 s, `sale-losses` 1.40 s, `sale-time` 6.53 s, `kafka-healthy` 3.32 s.
 On a busy machine a scenario prints HELD whatever its waits, so read them: that hid B7 at first.
 
-## Breaches
+### Breaches
 
 **B1 (promise 6, as the mission words it; the documents admit it).** With a reach in lines, slow or silent
 streams hold back a trace that all of them have passed. Run `up --follow` on two files, and append an error span and
@@ -62,7 +155,7 @@ cuts last. Seed 1 has the faults in another order, and waits 4.3 s under the sam
 | B6 | 5122d0b | **Open** |
 | B7 | b85c268, and in 8e485ff too | **Open** |
 
-## Verdicts
+### Verdicts
 
 | | Verdict | Evidence |
 |---|---|---|
@@ -102,7 +195,7 @@ cuts last. Seed 1 has the faults in another order, and waits 4.3 s under the sam
 | 48 | Held over HTTP | `readers`, and by hand for 400, 401, 413 and 500. Not gRPC or TLS |
 | 49 | Held | `readers`: a sample of traces by ID. By hand: searches, and 45 MiB of 64 |
 
-## In the documents
+### In the documents
 
 Since corrected: README's unconditional third promise and its silence on Kafka's wait of 6 s, that `etg query` cuts large
 traces short, that `etg export otlp` ends with 1 after a rejection, and the objects missing from formats.md. What remains:
