@@ -15,8 +15,28 @@ The page's snapshots already have a held trace's spans. The hard part is to send
 | **The table records the hashes of each piece's new spans, and marks those spans in later output** | Chosen. It takes 8 bytes a span. The exporter's whole state is a range of windows in its checkpoint, so handovers and retries need nothing new |
 
 A span is left out only if the export has passed the trace's first piece. All that lies before a checkpoint was accepted, or is kept to be sent again. After a part that was given up, or a skip by retention, the range begins anew, and such traces are sent whole.
-The same reading found that a piece could be refused, and be deleted from the backlog after its trace had been sent without its spans. The export now goes back to that place.
+The same reading found that a piece could be refused, and be deleted from the backlog after its trace had been sent without its spans. [Mending](#a-piece-that-is-lost) sends those again.
 An exporter that loses the flag still sends the pieces in its backlog, since it has left their spans out of what followed.
+
+## A piece that is lost
+
+Retention can pass a piece in the backlog, and one that was set aside can be damaged or removed. At first the export went back to an expired piece, and sent all later output again, ahead of new traces. It did not notice the loss of one that was set aside, so that trace stayed partial without a mark.
+
+| Option | Judgement, on paper |
+|---|---|
+| Leave spans out only after their piece was accepted | The rest may be read and in flight before the refusal comes. And each hanging request would double all held traces |
+| Never set a piece aside | One span that the backend refuses for ever would hold retention up |
+| Mark the rest | The rest may have been sent long before the loss |
+| **A second reader follows the export from the place of the loss** | Chosen. The released trace has all spans, and marks those of its pieces. The reader sends only those, of the traces that were held at that place, and ends once the plans say that all of them are released |
+
+An object's name has the windows of its pieces, and the checkpoint names those objects. So a removal is noticed also by a later run.
+**Costs.** The IDs in a lost object are lost with it, so all traces that were held then get the spans of their pieces twice. That also follows if an exporter is killed just after an object was accepted, or if a share with such objects is halved.
+The lost spans are still counted as a loss, as the exporter cannot tell which of them were pieces. If retention has deleted the released trace too, nothing is left to send.
+
+## Giant traces
+
+A trace of over 64 MiB gets no snapshot, since other traces wait while one is written, and so it got no piece. Without that limit, a trace that grows to the cap of 512 MiB in ten pieces would be written 5.5 times.
+Its pieces now have only the new spans, and a note by which the page and `etg show` ignore them. So it is written once before its release, although each piece still reads all its spans.
 
 ## How the table knows
 

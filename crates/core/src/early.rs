@@ -10,7 +10,7 @@ const NEVER: WindowId = WindowId(u64::MAX);
 ///
 /// All that lies before a checkpoint was accepted, or is kept to be sent again. So if a trace's
 /// [first piece](TraceNotes::first_piece_in) is of these windows, the backend gets all spans that its pieces have had. Any other
-/// trace is sent whole. An export that finds a piece gone which it was to send again goes back to that place, and so misses it anew.
+/// trace is sent whole. If a piece is lost before it was accepted, the export sends its spans once more when their trace is released.
 ///
 /// For example, an export that is given `--early` in window 10 has the windows from 11 on. Of a trace
 /// that is released in window 30, it sends only the new spans if the first piece was in window 12, and all if that was in window 9.

@@ -38,6 +38,9 @@ pub struct TraceNotes {
     /// It is a snapshot that exporters with `--early` send.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_early_piece: bool,
+    /// It is such a piece of a giant trace, without the spans that earlier pieces have had. So it is no snapshot.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_only_new_spans: bool,
     /// If it has had such pieces before: the window of the first. The part marks the spans that they had.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub first_piece_in: Option<WindowId>,

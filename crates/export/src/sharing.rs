@@ -101,6 +101,7 @@ pub async fn run(
                     exporter: team.name.clone(),
                     share,
                     partitions: None,
+                    only_pieces_until: None,
                     budget: budget.clone(),
                     router: Router::new((store, &manifest), (&team.name, share), selection.clone())
                         .into(),

@@ -89,6 +89,9 @@ struct Unsent {
     /// Places before the position that are to be sent again.
     #[serde(default)]
     backlog: Vec<Stretch>,
+    /// Output that is read again, because early pieces were lost.
+    #[serde(default)]
+    mending: Option<Stretch>,
 }
 
 #[derive(Deserialize)]
@@ -207,10 +210,11 @@ impl Store {
     /// checkpoints starts with the oldest trace, so then everything is pinned.
     async fn pinned_by(&self, folder: Path) -> Result<Option<Checkpoint>, StoreError> {
         let (log, unsent) = CheckpointLog::open::<Unsent>(self, folder).await?;
-        let Some(Unsent { position, backlog }) = unsent else {
+        let Some(Unsent { position, backlog, mending }) = unsent else {
             return Ok((!log.is_empty()).then(Checkpoint::default));
         };
-        let oldest = backlog.iter().map(|it| it.start).fold(position.checkpoint, Ord::min);
+        let oldest =
+            backlog.iter().chain(&mending).map(|it| it.start).fold(position.checkpoint, Ord::min);
         match self.check_history(&position.history).await {
             Err(StoreError::Diverged(_)) => Ok(Some(Checkpoint::default())),
             checked => checked.map(|()| Some(oldest)),

@@ -1,6 +1,6 @@
 //! Copies of the spans that an exporter's backend has refused. Retention need not keep their windows.
 
-use etg_core::Tenant;
+use etg_core::{Tenant, WindowId};
 use etg_span::Format;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -12,12 +12,32 @@ use crate::{ExporterName, Share, Store, StoreError};
 
 /// One object of such spans. Its content is a file of OTLP records in protobuf, with one span in each record. Its
 /// header has each trace's ID, number of spans and tenant. Its name is `SPANS-CHECKSUM-SHARE`, and without the last it belongs to the whole.
+/// If it has early pieces, `-FIRST-LAST` follows with their windows.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
 #[display("{name}")]
 pub struct SetAside {
     name: Path,
     /// How many spans it holds.
     pub spans: u64,
+    /// The first and the last window of the [early pieces](etg_core::SentEarly) among them.
+    pub pieces: Option<(WindowId, WindowId)>,
+}
+
+impl SetAside {
+    /// The object of `exporter` with this `file_name`, and the number of the share that has stored it.
+    pub fn parse(exporter: &ExporterName, file_name: &str) -> Option<(Self, u32)> {
+        let mut fields = file_name.split('-');
+        let (spans, owner) =
+            (fields.next()?.parse().ok()?, fields.nth(1).unwrap_or("1").parse().ok()?);
+        let mut window = || fields.next()?.parse().ok().map(WindowId);
+        let name = exporter.folder().join(SET_ASIDE).join(file_name);
+        Some((Self { name, spans, pieces: window().zip(window()) }, owner))
+    }
+
+    /// Its name within the exporter's folder of such objects.
+    pub fn file_name(&self) -> &str {
+        self.name.filename().expect("it has one")
+    }
 }
 
 /// Some spans of one trace.
@@ -42,21 +62,21 @@ impl Store {
         share: Share,
     ) -> Result<Vec<SetAside>, StoreError> {
         let parse = |name: Path| {
-            let mut fields = name.filename()?.split('-');
-            let (spans, owner) =
-                (fields.next()?.parse().ok()?, fields.nth(1).unwrap_or("1").parse().ok()?);
-            share.inherits_from(owner).then_some(SetAside { spans, name })
+            let (object, owner) = SetAside::parse(exporter, name.filename()?)?;
+            share.inherits_from(owner).then_some(object)
         };
         let names = self.list(Some(&exporter.folder().join(SET_ASIDE))).await?;
         Ok(names.into_iter().filter_map(parse).collect())
     }
 
-    /// Stores `traces` for `exporter`. Together they should have a few megabytes at most.
+    /// Stores `traces` for `exporter`. Together they should have a few megabytes at most. `pieces` is as
+    /// [`SetAside::pieces`].
     pub async fn write_set_aside(
         &self,
         exporter: &ExporterName,
         share: Share,
         traces: &[CopiedTrace],
+        pieces: Option<(WindowId, WindowId)>,
     ) -> Result<SetAside, StoreError> {
         let entry = |it: &CopiedTrace| Entry(it.id.clone(), it.spans.len(), it.tenant.clone());
         let header = Vec::from_iter(traces.iter().map(entry));
@@ -67,10 +87,12 @@ impl Store {
         }
         let (object, spans) =
             (Envelope::new(&header, content), header.iter().map(|it| it.1 as u64).sum());
-        let name = format!("{spans}-{:016x}-{}", object.checksum(), share.number());
+        let windows = pieces.map(|(first, last)| format!("-{}-{}", first.0, last.0));
+        let (checksum, windows) = (object.checksum(), windows.unwrap_or_default());
+        let name = format!("{spans}-{checksum:016x}-{}{windows}", share.number());
         let name = exporter.folder().join(SET_ASIDE).join(name);
         self.create(&name, &object).await?;
-        Ok(SetAside { name, spans })
+        Ok(SetAside { name, spans, pieces })
     }
 
     /// The traces in `object`, unless it was deleted.

@@ -5,7 +5,8 @@
 //! are only for the page. They would divide traces that are released seconds later.
 //!
 //! Each piece has all spans so far. Later pieces, and the trace itself, mark the spans that an earlier piece has had. So an
-//! exporter sends each span once without remembering any trace: see [`etg_core::SentEarly`].
+//! exporter sends each span once without remembering any trace: see [`etg_core::SentEarly`]. A trace that is
+//! [too large for snapshots](crate::Pulled::is_giant) gets pieces of only its new spans, so that each is written once before the release.
 //!
 //! # Invariants
 //!

@@ -258,6 +258,11 @@ impl Pulled {
         self.total_bytes() <= SHOWN_BYTES_MAX
     }
 
+    /// Whether it is too large for any snapshot.
+    pub fn is_giant(&self) -> bool {
+        self.is_large() && !self.may_be_shown_if_large()
+    }
+
     /// See [`HELD_ENTRIES_MAX`].
     pub(super) fn is_over_the_cap(&self) -> bool {
         let exceeds = |(entries, bytes): (u64, u64), times: u64| {

@@ -21,6 +21,8 @@ pub struct EarlyMarker {
     new: Option<Vec<EntryHash>>,
     /// A span that is not marked, although a piece has had it.
     resent: Option<EntryHash>,
+    /// As [`TraceNotes::has_only_new_spans`](etg_core::TraceNotes::has_only_new_spans).
+    has_only_new_spans: bool,
 }
 
 fn pieces_of(row: &mut Row) -> &mut Option<Box<Pieces>> {
@@ -36,7 +38,14 @@ impl EarlyMarker {
 
     /// Takes them out until a further piece is [finished](Self::finish_piece).
     pub fn for_piece(row: &mut Row) -> Self {
-        Self { new: Some(Vec::new()), ..Self::for_release(row) }
+        let has_only_new_spans = row.pulled.is_giant();
+        Self { new: Some(Vec::new()), has_only_new_spans, ..Self::for_release(row) }
+    }
+
+    /// Whether the piece is written without the span that has this `hash`.
+    #[inline]
+    pub fn leaves_out(&self, hash: EntryHash) -> bool {
+        self.has_only_new_spans && self.earlier.as_ref().is_some_and(|it| it.have_had(hash))
     }
 
     /// For the release of a trace that is possibly incomplete. Only a span can take that mark to the backend, so the last one is

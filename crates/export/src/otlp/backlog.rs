@@ -88,11 +88,6 @@ impl Backlog {
         self.0.insert(self.0.partition_point(|other| other.start < stretch.start), stretch);
     }
 
-    /// Removes the stretches that lie after `place`.
-    pub fn forget_after(&mut self, place: Checkpoint) {
-        self.0.retain(|it| it.start < place);
-    }
-
     /// Removes the stretch that has been due for longest at `now`.
     pub fn take_due(&mut self, now: Instant) -> Option<Stretch> {
         let (place, first) = self.0.iter().enumerate().min_by_key(|(_, stretch)| stretch.due)?;

@@ -5,7 +5,8 @@
 //! `Outcome`, following the OTLP specification, and the outcome decides whether the request is
 //! retried or split (`delivery`). Spans that the backend does not accept go into the `backlog`, which is saved
 //! with the checkpoint. They are read from the store again and retried, in the time that new traces leave. Those that
-//! it refuses while it accepts others are `set_aside` instead, so that retention need not wait for them.
+//! it refuses while it accepts others are `set_aside` instead, so that retention need not wait for them. If early pieces
+//! are lost from either, `mending` makes their traces whole.
 
 mod backlog;
 mod client;
@@ -15,6 +16,7 @@ mod grpc;
 mod http;
 mod in_flight;
 mod losses;
+mod mending;
 mod metrics;
 mod metrics_round;
 mod outcome;
@@ -45,6 +47,7 @@ use self::client::Client;
 use self::delivery::{Delivery, Origin, Stack, Tally, groups_if_overtaken};
 use self::in_flight::{Body, Entry, InFlight, is_accepted};
 pub use self::losses::Losses;
+use self::mending::{Mending, Pace};
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
 use self::request::{Request, Spans};
@@ -100,8 +103,7 @@ struct Exporter<'a> {
     /// Whether the last batch had all that the store held.
     is_caught_up: bool,
     backlog_rests_until: Instant,
-    /// It has [gone back](Self::go_back_to), so the batches that were read ahead are void.
-    has_gone_back: bool,
+    mending_pace: Pace,
 }
 
 impl Settings {
@@ -240,8 +242,8 @@ async fn export(
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     saved.position.loss.log_total(*share);
     let progress = Progress { target, ..saved };
-    let set_aside =
-        &set_aside::Queue::open(store, &exporter, *share, registration.log.clone()).await?;
+    let checkpoint = (registration.log.clone(), &progress.pieces_set_aside[..]);
+    let set_aside = &set_aside::Queue::open(store, &exporter, *share, checkpoint).await?;
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -256,25 +258,21 @@ async fn export(
         set_aside,
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
-        has_gone_back: false,
+        mending_pace: Pace::default(),
     };
     exporter.save().await?;
-    loop {
-        let (is_over, second_delivery) = (Cell::new(false), exporter.delivery.beside());
-        let (has_ended, ()) = tokio::try_join!(
-            exporter.follow(client.clone()).inspect(|_| is_over.set(true)),
-            set_aside.keep_retrying(second_delivery, job, &is_over),
-        )?;
-        if !has_ended {
-            return Ok(Ended::GivenUp);
-        }
-        // The share that this one was cut from may have set more aside before it stopped.
-        exporter.set_aside.list().await?;
-        exporter.finish(patience).await?;
-        if !std::mem::take(&mut exporter.has_gone_back) {
-            break;
-        }
+    let (is_over, second_delivery) = (Cell::new(false), exporter.delivery.beside());
+    let (has_ended, ()) = tokio::try_join!(
+        exporter.follow(client).inspect(|_| is_over.set(true)),
+        set_aside.keep_retrying(second_delivery, job, &is_over),
+    )?;
+    if !has_ended {
+        // The last attempts may have had objects accepted, which the next run would take for lost.
+        return exporter.save().await.map(|()| Ended::GivenUp);
     }
+    // The share that this one was cut from may have set more aside before it stopped.
+    exporter.set_aside.list().await?;
+    exporter.finish(patience).await?;
     let mut losses = losses.lock().unwrap();
     losses.has_any |= exporter.progress.has_losses;
     losses.has_rejections |= exporter.progress.has_rejections;
@@ -301,12 +299,8 @@ impl Exporter<'_> {
         let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
         let by_tenant = client.names_tenants();
         let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes, by_tenant);
-        let start = |position| {
-            let batches = Batches::start(source, (position, sizes), health, encode);
-            InFlight::new(batches, client.clone(), health.clone())
-        };
-        let mut in_flight = start(self.progress.position);
-        self.delivery.is_ending = false;
+        let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
+        let mut in_flight = InFlight::new(batches, client, health.clone());
         while !self.job.is_given_up() || in_flight.drains() {
             let Entry { ready, attempts, is_overtaken, .. } =
                 in_flight.next(self.delivery.allowed_bytes()).await?;
@@ -342,9 +336,6 @@ impl Exporter<'_> {
                 sleep(rest).await;
             }
             self.retry_for_a_turn().await?;
-            if std::mem::take(&mut self.has_gone_back) {
-                in_flight = start(self.progress.position);
-            }
         }
         self.save().await.map(|()| false)
     }
@@ -404,15 +395,19 @@ impl Exporter<'_> {
                 self.backlog_rests_until = Instant::now() + rest;
             }
         }
+        while began.elapsed() < RETRY_TURN && self.mend().await?.is_some() {}
         self.progress.backlog.shrink();
         Ok(())
     }
 
-    /// Makes one attempt with what is due at `now` in the backlog, or else with what is set aside.
+    /// Makes one attempt with what is due at `now` in the backlog, or else with what is set aside or is to be mended.
     async fn retry_any(&mut self, now: Instant) -> Result<Option<Tally>, ExportError> {
-        match self.progress.backlog.take_due(now) {
-            Some(stretch) => self.retry(stretch).await.map(Some),
-            None => self.set_aside.retry(now, &mut self.delivery, self.job).await,
+        if let Some(stretch) = self.progress.backlog.take_due(now) {
+            return self.retry(stretch).await.map(Some);
+        }
+        match self.set_aside.retry(now, &mut self.delivery, self.job).await? {
+            None => self.mend().await,
+            tally => Ok(tally),
         }
     }
 
@@ -428,6 +423,7 @@ impl Exporter<'_> {
         for pass in 0.. {
             self.set_aside.make_all_due();
             self.progress.backlog.make_all_due();
+            self.mending_pace = Pace::default();
             let (began, mut is_retry_asked) = (Instant::now(), false);
             while refusals_in_a_row < LAST_REFUSALS_MAX
                 && let Some(tally) = self.retry_any(began).await?
@@ -449,17 +445,20 @@ impl Exporter<'_> {
                 sleep(backoff(pass, patience / 4)).await;
             }
         }
-        let spans = if self.has_gone_back { 0 } else { self.waiting_spans() };
-        self.progress.backlog.shrink();
+        let Progress { mending, position, backlog, .. } = &mut self.progress;
+        mending.take_if(|it| it.start >= position.checkpoint);
+        backlog.shrink();
         self.save().await?;
-        match spans {
-            0 => Ok(()),
-            _ => Err(ExportError::Refused(format!(
-                "{spans} spans were not accepted, and the next run will send them again; the \
-                 receiver answered {}",
-                self.delivery.last_failure
-            ))),
-        }
+        let spans = match self.waiting_spans() {
+            0 if self.progress.mending.is_none() => return Ok(()),
+            0 => "some".to_owned(),
+            spans => spans.to_string(),
+        };
+        Err(ExportError::Refused(format!(
+            "{spans} spans were not accepted, and the next run will send them again; the \
+             receiver answered {}",
+            self.delivery.last_failure
+        )))
     }
 
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
@@ -468,8 +467,8 @@ impl Exporter<'_> {
         let Reread { traces, goes_on_at, may_lack_pieces } =
             read_again(&self.job.source, range, self.sizes).await?;
         if may_lack_pieces {
-            self.go_back_to(stretch);
-            return Ok(Tally::default());
+            let end = goes_on_at.unwrap_or(stretch.end);
+            self.progress.lose_pieces((stretch.start.window, end.window));
         }
         let request = Request::of(&traces, stretch.spans_before);
         let read = request.as_ref().map_or(0, Request::span_count);
@@ -492,18 +491,45 @@ impl Exporter<'_> {
         self.deliver(&request, requests, Origin::Backlog(stretch.failures)).await
     }
 
-    /// Reads the output anew from a `stretch` of the backlog on. The follower then finds what is missing there, counts that, and sends
-    /// the traces whole that were held at that place.
-    fn go_back_to(&mut self, stretch: Stretch) {
-        warn!(
-            "the export goes back to {}, as early pieces are gone that were not accepted",
-            stretch.start
-        );
-        let Progress { position, backlog, .. } = &mut self.progress;
-        backlog.forget_after(stretch.start);
-        (position.checkpoint, position.passed, position.output_before_min) =
-            (stretch.start, None, 0);
-        (self.has_gone_back, self.is_caught_up) = (true, false);
+    /// Takes the [mending] one batch on, unless there is none, or it must wait for the export or for the backend.
+    async fn mend(&mut self) -> Result<Option<Tally>, ExportError> {
+        if self.set_aside.has_lost_pieces() {
+            self.take_inventory();
+        }
+        let position = self.progress.position;
+        let is_due = |it: &Mending| it.start < position.checkpoint && self.mending_pace.is_due();
+        let Some(mending) = self.progress.mending.filter(is_due) else { return Ok(None) };
+        let source =
+            Source { only_pieces_until: Some(mending.last_lost), ..self.job.source.clone() };
+        let range = (mending.start..position.checkpoint, position);
+        let Reread { traces, goes_on_at, .. } = read_again(&source, range, self.sizes).await?;
+        let mut tally = Tally::default();
+        if let Some(request) = Request::of(&traces, 0) {
+            let requests = self.delivery.divide(&request, Vec::new());
+            let leftover;
+            (tally, leftover) = self.delivery.deliver(requests, Origin::Backlog(0)).await?;
+            let unsent = Vec::from_iter(leftover.failed.into_iter().chain(leftover.untried));
+            let is_done = unsent.is_empty()
+                || (tally.accepted > 0 || self.delivery.is_accepting)
+                    && self.set_aside.add(&unsent, tally.next_groups()).await.is_ok();
+            if !is_done {
+                self.mending_pace.postpone();
+                return Ok(Some(tally));
+            }
+        }
+        let mending = Mending { start: goes_on_at.unwrap_or(position.checkpoint), ..mending };
+        let is_over =
+            retry_while_unavailable(async || mending.is_over(&source.store).await).await?;
+        (self.progress.mending, self.mending_pace) =
+            ((!is_over).then_some(mending), Pace::default());
+        Ok(Some(tally))
+    }
+
+    /// Brings the progress in line with the early pieces that are set aside.
+    fn take_inventory(&mut self) {
+        let lost;
+        (self.progress.pieces_set_aside, lost) = self.set_aside.take_inventory();
+        lost.into_iter().for_each(|windows| self.progress.lose_pieces(windows));
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
@@ -518,6 +544,7 @@ impl Exporter<'_> {
 
     /// Saves the progress, unless another process of the export has got further.
     async fn save(&mut self) -> Result<(), ExportError> {
+        self.take_inventory();
         let Self { delivery, registration, progress, logged_loss, job, .. } = self;
         let Job { health, source, claim, .. } = job;
         let known = (progress.has_rejections, progress.has_losses);
@@ -529,7 +556,7 @@ impl Exporter<'_> {
         }
         delivery.rejections.save(&registration.log).await?;
         retry_while_unavailable(async || source.router.chosen.save().await).await?;
-        let oldest = progress.backlog.start().unwrap_or(progress.position.checkpoint).window;
+        let oldest = progress.oldest_needed().window;
         let logging = progress.position.loss.delay_exit(*logged_loss).await;
         while registration.saved.as_ref() != Some(progress) {
             claim.confirm().await?;

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
+use etg_core::WindowId;
+use etg_store::{Checkpoint, ExporterName, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::backlog::Backlog;
+use super::mending::Mending;
 use crate::loss::Loss;
 use crate::position::Position;
 use crate::reading::Source;
@@ -22,6 +24,11 @@ pub struct Progress {
     pub position: Position,
     pub spans_read: u64,
     pub backlog: Backlog,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mending: Option<Mending>,
+    /// The names of the objects in which early pieces are set aside, by which a later run notices that one is lost.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pieces_set_aside: Vec<String>,
     /// Whether some spans will never arrive, because the receiver has dropped them or the store has deleted them.
     pub has_losses: bool,
     /// Whether the receiver has dropped some.
@@ -41,9 +48,27 @@ impl Progress {
             position,
             spans_read: 0,
             backlog: Backlog::default(),
+            mending: None,
+            pieces_set_aside: Vec::new(),
             has_losses: false,
             has_rejections: false,
         })
+    }
+
+    /// Notes that early pieces are lost, of which these are the first and the last window.
+    pub fn lose_pieces(&mut self, windows: (WindowId, WindowId)) {
+        let (first, last) = windows;
+        warn!(
+            "early pieces of the windows {} to {} may be lost, so their spans are sent again with their released traces",
+            first.0, last.0
+        );
+        self.mending = Some(Mending::after_loss(self.mending, windows));
+    }
+
+    /// The oldest place that it may yet have to read.
+    pub fn oldest_needed(&self) -> Checkpoint {
+        let starts = self.backlog.start().into_iter().chain(self.mending.map(|it| it.start));
+        starts.fold(self.position.checkpoint, Ord::min)
     }
 
     /// Whether it is as `etg migrate` wrote it. The old store did not record who has got the spans before its position.

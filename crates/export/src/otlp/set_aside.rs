@@ -15,14 +15,18 @@
 //!
 //! Another process may run the same share, or the one that it was cut from, while this one is paused or beside it. That one
 //! adds and replaces objects too. So the store says what is set aside, and the [`Queue`] is only a copy of its listing.
+//!
+//! An object with early pieces counts as lost if it vanishes and this process has not sent it: see [`mending`](super::mending).
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use etg_core::Tenant;
-use etg_store::{CheckpointLog, CopiedTrace, ExporterName, SetAside, Share, Store, StoreError};
+use etg_core::{Tenant, WindowId};
+use etg_store::{
+    CheckpointLog, CopiedTrace, ExporterName, Section, SetAside, Share, Store, StoreError,
+};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
@@ -45,6 +49,8 @@ const OBJECTS_AT_ONCE: usize = 16;
 const SUSPECTS_AT_ONCE: usize = 2;
 /// With more objects than this that are no suspects, requests hang often: see [`Queue::is_busy`].
 const RARE_OBJECTS_MAX: usize = 1;
+/// A checkpoint names at most so many objects with early pieces, in about 200 kB. Further pieces count as lost from the start.
+const OBJECTS_WITH_PIECES_MAX: usize = 10_000;
 /// What another process sets aside is found within this time.
 const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -83,6 +89,13 @@ struct Entry {
     is_suspect: bool,
 }
 
+impl Entry {
+    /// For an `object` that an earlier run or another process has stored.
+    fn found(object: SetAside) -> Self {
+        Self { object, failures: 1, tried: 0, due: None, groups: 1, is_suspect: false }
+    }
+}
+
 /// All that one share of an export has set aside.
 pub struct Queue {
     store: Store,
@@ -93,47 +106,68 @@ pub struct Queue {
     entries: RefCell<Vec<Entry>>,
     /// The objects that are being sent, with their bytes. One that is still being read counts as full.
     sending: RefCell<BTreeMap<SetAside, usize>>,
+    /// The first and the last window of the early pieces that were lost since the last [inventory](Self::take_inventory).
+    lost_pieces: Cell<Option<(WindowId, WindowId)>>,
 }
 
 impl Queue {
+    /// The checkpoint names the objects that are `expected` to be there.
     pub async fn open(
         store: &Store,
         exporter: &ExporterName,
         share: Share,
-        log: CheckpointLog,
+        (log, expected): (CheckpointLog, &[String]),
     ) -> Result<Self, StoreError> {
+        let expected = expected.iter().filter_map(|name| SetAside::parse(exporter, name));
+        let entries = RefCell::new(expected.map(|it| Entry::found(it.0)).collect());
         let (store, exporter) = (store.clone(), exporter.clone());
         let queue = Self {
             store,
             exporter,
             share,
             log,
-            entries: RefCell::default(),
+            entries,
             sending: RefCell::default(),
+            lost_pieces: Cell::default(),
         };
         queue.list().await.map(|()| queue)
     }
 
     /// Brings the entries in line with the objects in the store.
     pub async fn list(&self) -> Result<(), StoreError> {
-        let known =
-            || BTreeSet::from_iter(self.entries.borrow().iter().map(|it| it.object.clone()));
-        // The listing may lack an object that is added while it is made.
+        let known = || {
+            let (entries, sending) = (self.entries.borrow(), self.sending.borrow());
+            BTreeSet::from_iter(entries.iter().map(|it| &it.object).chain(sending.keys()).cloned())
+        };
+        // The listing may lack an object that is added while it is made, and may have one that is deleted.
         let earlier = known();
         let list = async || self.store.list_set_aside(&self.exporter, self.share).await;
         let listed = BTreeSet::from_iter(retry_while_unavailable(list).await?);
-        let (gone, new) = (&earlier - &listed, &listed - &known());
-        let mut entries = self.entries.borrow_mut();
-        entries.retain(|entry| !gone.contains(&entry.object));
-        entries.extend(new.into_iter().map(|object| Entry {
-            object,
-            failures: 1,
-            tried: 0,
-            due: None,
-            groups: 1,
-            is_suspect: false,
-        }));
+        let (gone, new) = (&earlier - &listed, &(&listed - &earlier) - &known());
+        let (mut entries, sending) = (self.entries.borrow_mut(), self.sending.borrow());
+        let is_lost =
+            |it: &mut Entry| gone.contains(&it.object) && !sending.contains_key(&it.object);
+        entries.extract_if(.., is_lost).for_each(|it| self.lose_pieces(it.object.pieces));
+        entries.extend(new.into_iter().map(Entry::found));
         Ok(())
+    }
+
+    fn lose_pieces(&self, windows: Option<(WindowId, WindowId)>) {
+        let all = self.lost_pieces.get().into_iter().chain(windows);
+        self.lost_pieces.set(all.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1))));
+    }
+
+    pub fn has_lost_pieces(&self) -> bool {
+        self.lost_pieces.get().is_some()
+    }
+
+    /// The sorted names of the objects that have early pieces, and the windows of those that were lost since the last call.
+    pub fn take_inventory(&self) -> (Vec<String>, Option<(WindowId, WindowId)>) {
+        let entries = self.entries.borrow();
+        let objects = entries.iter().map(|it| &it.object).filter(|it| it.pieces.is_some());
+        let mut names = Vec::from_iter(objects.map(|it| it.file_name().to_owned()));
+        names.sort_unstable();
+        (names, self.lost_pieces.take())
     }
 
     pub fn spans(&self) -> u64 {
@@ -162,8 +196,13 @@ impl Queue {
     /// Stores the spans of `requests`. It does not wait for a store that has no room, because only further sending
     /// can make some. After a failure it has taken none of them.
     pub async fn add(&self, requests: &[Request<'_>], groups: usize) -> Result<(), StoreError> {
+        let traces = requests.iter().flat_map(|it| &it.parts).map(|it| it.0);
+        let windows = traces.filter(|it| it.section == Section::Arriving).map(|it| it.start.window);
+        let mut pieces = windows.clone().min().zip(windows.max());
+        let named = || self.entries.borrow().iter().filter(|it| it.object.pieces.is_some()).count();
+        self.lose_pieces(pieces.take_if(|_| named() >= OBJECTS_WITH_PIECES_MAX));
         let mut objects = Vec::new();
-        let written = self.write(requests, &mut objects).await;
+        let written = self.write(requests, pieces, &mut objects).await;
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
@@ -185,6 +224,7 @@ impl Queue {
     async fn write(
         &self,
         requests: &[Request<'_, impl Spans>],
+        pieces: Option<(WindowId, WindowId)>,
         objects: &mut Vec<SetAside>,
     ) -> Result<(), StoreError> {
         let (mut traces, mut bytes) = (Vec::<CopiedTrace>::new(), 0);
@@ -192,7 +232,9 @@ impl Queue {
             for number in spans.clone() {
                 if bytes >= OBJECT_BYTES {
                     objects.push(
-                        self.store.write_set_aside(&self.exporter, self.share, &traces).await?,
+                        self.store
+                            .write_set_aside(&self.exporter, self.share, &traces, pieces)
+                            .await?,
                     );
                     (traces, bytes) = (Vec::new(), 0);
                 }
@@ -210,7 +252,9 @@ impl Queue {
             }
         }
         if !traces.is_empty() {
-            objects.push(self.store.write_set_aside(&self.exporter, self.share, &traces).await?);
+            objects.push(
+                self.store.write_set_aside(&self.exporter, self.share, &traces, pieces).await?,
+            );
         }
         Ok(())
     }
@@ -301,6 +345,7 @@ impl Queue {
                 warn!(
                     "{object} is gone: an operator has given it up, or another exporter has sent it"
                 );
+                self.lose_pieces(object.pieces);
                 self.forget(&object);
                 // It may have been replaced.
                 self.list().await?;
@@ -308,6 +353,7 @@ impl Queue {
             }
             Err(StoreError::Damaged { .. }) => {
                 job.health.count_expired(object.spans);
+                self.lose_pieces(object.pieces);
                 self.delete(&object, job).await?;
                 error!("{} spans are lost to this export: {object} is damaged", object.spans);
                 return Ok(Tally::default());
@@ -338,7 +384,14 @@ impl Queue {
             job.claim.confirm().await?;
         }
         // Without room for the replacement, the accepted spans are sent again with the others.
-        if tally.accepted > 0 && self.write(&kept, &mut objects).await.is_ok() {
+        if tally.accepted > 0 && self.write(&kept, object.pieces, &mut objects).await.is_ok() {
+            // A checkpoint that is saved during the deletion must name what is left.
+            objects.iter().for_each(|it| {
+                self.put(Entry {
+                    due: Some(Instant::now() + RETRY_BACKOFF_MAX),
+                    ..Entry::found(it.clone())
+                })
+            });
             self.delete(&object, job).await?;
         } else {
             objects.push(object);

@@ -161,7 +161,10 @@ impl Cutter<'_> {
     fn was_sent(&self, Trace { course, has_had_pieces, .. }: Trace) -> bool {
         let is_repeated = |kind| self.page.is_repeated(self.state.spans, kind);
         course == Course::Continued && is_repeated(Repeat::OfSampledTrace)
-            || has_had_pieces && is_repeated(Repeat::OfEarlyPiece)
+            || match self.source.only_pieces_until {
+                None => has_had_pieces && is_repeated(Repeat::OfEarlyPiece),
+                Some(_) => !is_repeated(Repeat::OfEarlyPiece),
+            }
     }
 
     fn push(
@@ -209,7 +212,11 @@ impl Cutter<'_> {
             _ => None,
         };
         let (section, window) = (self.page.section, self.page.plan().window);
+        let may_have_lost_a_piece = |last_lost| {
+            section == Section::Traces && notes.first_piece_in.is_some_and(|it| it <= last_lost)
+        };
         let course = match section {
+            _ if !self.source.only_pieces_until.is_none_or(may_have_lost_a_piece) => Course::LeftOut,
             Section::Arriving if !self.early.sends(notes, window) => Course::LeftOut,
             _ => self.courses.of(id, section, notes),
         };

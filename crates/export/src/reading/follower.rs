@@ -206,7 +206,7 @@ pub async fn read_again(
     let mut reader =
         Reader::new(source, output, (range.start, history, sampled, early), sizes.piece_bytes);
     let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
-    let mut has_expired = false;
+    let (mut has_expired, started) = (false, Instant::now());
     let goes_on_at = loop {
         let next = retry_while_unavailable(async || match reader.next().await? {
             // What was read before is not there now. Retention has deleted it, or it is lost.
@@ -218,7 +218,9 @@ pub async fn read_again(
         });
         match next.await {
             Ok(Next::Page(mut trace)) if trace.start < range.end => {
-                if bytes >= sizes.batch_bytes {
+                // Nearly all of a long range may be left out.
+                let has_taken_long = trace.start > range.start && started.elapsed() > BATCH_TIME;
+                if bytes >= sizes.batch_bytes || has_taken_long && traces.is_empty() {
                     break Some(trace.start);
                 }
                 bytes += sizes.added_by(&trace, &mut contexts);

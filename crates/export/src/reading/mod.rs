@@ -70,6 +70,8 @@ pub struct Source {
     pub partitions: Option<u32>,
     pub budget: Budget,
     pub router: Arc<Router>,
+    /// If this is set, it has only the spans that early pieces have had, of the released traces with a piece in this window or earlier.
+    pub only_pieces_until: Option<WindowId>,
 }
 
 impl Source {

@@ -162,7 +162,8 @@ impl Search {
                 .with_sections(Sections::Everything)
                 .with_abridger(abridger(manifest.input, &<_>::default()));
             while let NextTrace::Trace(piece) = traces.next().await? {
-                if ids.contains(&piece.id) && self.take(piece) {
+                let is_whole = !piece.notes.as_ref().is_some_and(|it| it.has_only_new_spans);
+                if ids.contains(&piece.id) && is_whole && self.take(piece) {
                     return Ok(());
                 }
             }

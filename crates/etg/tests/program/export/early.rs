@@ -1,6 +1,8 @@
 //! `etg export otlp --early`, as a backend sees it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use etg_harness::{Jaeger, Signal};
@@ -89,7 +91,7 @@ fn a_mark_comes_with_one_span_again_and_an_exporter_without_the_flag_gets_whole_
 /// The backend refuses the pieces until the rest has been read, and the exporter is killed and loses the flag meanwhile.
 #[test]
 fn pieces_that_were_refused_are_sent_although_the_rest_has_left_their_spans_out() {
-    let is_mended = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let is_mended = Arc::new(AtomicBool::new(false));
     let accepts = is_mended.clone();
     let receiver = Receiver::start(move |_, _| match accepts.load(SeqCst) {
         true => Answer::Accept,
@@ -119,7 +121,7 @@ fn pieces_that_were_refused_are_sent_although_the_rest_has_left_their_spans_out(
 
 #[test]
 fn a_trace_is_sent_whole_if_retention_has_deleted_a_piece_that_was_refused() {
-    let is_mended = std::sync::Arc::new(std::sync::atomic::AtomicBool::new(false));
+    let is_mended = Arc::new(AtomicBool::new(false));
     let accepts = is_mended.clone();
     let receiver = Receiver::start(move |_, _| match accepts.load(SeqCst) {
         true => Answer::Accept,
@@ -146,6 +148,114 @@ fn a_trace_is_sent_whole_if_retention_has_deleted_a_piece_that_was_refused() {
         let spans = receiver.taken().remove(&format!("{:032x}", 1)).unwrap_or_default();
         BTreeSet::from_iter(spans).len() == 3
     });
+}
+
+/// The distinct numbers of the spans that the backend has of a `trace`.
+fn distinct(receiver: &Receiver, trace: u128) -> usize {
+    let spans = receiver.taken().remove(&format!("{trace:032x}")).unwrap_or_default();
+    BTreeSet::from_iter(spans).len()
+}
+
+fn objects_in(folder: &std::path::Path) -> Vec<std::path::PathBuf> {
+    let files = fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
+    files.filter(|it| !it.to_string_lossy().contains('#')).collect()
+}
+
+/// The backend refuses the pieces of the traces 1 and 2, and takes the rest of the first. Then the copies of those pieces are
+/// lost, and the second trace is released. Trace 9 was never held.
+fn assert_whole_after_a_loss(is_stopped: bool, lose: fn(&std::path::Path)) {
+    let is_mended = Arc::new(AtomicBool::new(false));
+    let accepts = is_mended.clone();
+    let receiver = Receiver::start(move |_, spans| {
+        let is_refused = |(trace, ids): (&String, &Vec<String>)| {
+            !trace.ends_with('9') && ids.iter().any(|it| !it.ends_with('3'))
+        };
+        match accepts.load(SeqCst) || !spans.iter().any(is_refused) {
+            true => Answer::Accept,
+            false => Answer::Invalid,
+        }
+    });
+    let world = World::new(1);
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let mut exporter = export(&world, &receiver, "grpc", "--early");
+    send(&world, 0, &[timeout(1, "bank"), timeout(2, "bank")].concat());
+    exporter.runs_until("the pieces", || !receiver.calls().is_empty());
+    send(&world, 0, &[callee(1), exception(9)]);
+    let folder = world.path("store/exports/grpc");
+    let spans_in = |it: &std::path::PathBuf| -> u32 {
+        it.file_name().unwrap().to_str().unwrap().split('-').next().unwrap().parse().unwrap()
+    };
+    let objects = || objects_in(&folder.join("set-aside"));
+    exporter.runs_until("the pieces to be set aside", || {
+        objects().iter().map(spans_in).sum::<u32>() == 4
+            && [distinct(&receiver, 1), distinct(&receiver, 9)] == [1, 1]
+    });
+    // The first new checkpoint may have been under way, but the second has passed all that.
+    let checkpoints = || {
+        let files = objects_in(&folder).into_iter();
+        files.filter(|it| it.extension().is_some_and(|it| it == "checkpoint")).max()
+    };
+    for _ in 0..2 {
+        let known = checkpoints();
+        exporter.runs_until("a checkpoint", || {
+            send(&world, 0, &[span(7, 1, 0, SpanKind::Server)]);
+            checkpoints() > known
+        });
+    }
+    exporter.signal(if is_stopped { Signal::KILL } else { Signal::STOP });
+    objects().iter().for_each(|it| lose(it));
+    if is_stopped {
+        exporter.exits();
+        is_mended.store(true, SeqCst);
+        exporter = export(&world, &receiver, "grpc", "--early");
+    } else {
+        is_mended.store(true, SeqCst);
+        exporter.signal(Signal::CONT);
+    }
+    exporter.runs_until("the first trace, whole", || distinct(&receiver, 1) == 3);
+    send(&world, 0, &[callee(2)]);
+    exporter.runs_until("the second trace, whole", || distinct(&receiver, 2) == 3);
+    assert_eq!(numbers(&receiver)[2], "1", "other output is sent again");
+}
+
+#[test]
+fn a_trace_becomes_whole_if_a_piece_that_was_set_aside_is_damaged() {
+    assert_whole_after_a_loss(false, |object| fs::write(object, "damaged").unwrap());
+}
+
+#[test]
+fn a_trace_becomes_whole_if_a_piece_that_was_set_aside_is_removed_while_no_exporter_runs() {
+    assert_whole_after_a_loss(true, |object| fs::remove_file(object).unwrap());
+}
+
+/// Each round adds 35 MB, so the second piece is of a trace of over 64 MiB, and so is the third.
+#[test]
+fn a_giant_trace_gets_pieces_which_have_only_its_new_spans() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let _up = world.up_live(&format!("{FLAGS} --hold 1h"));
+    let mut exporter = export(&world, &receiver, "grpc", "--early");
+    let step = |number, bytes| etg_otlp::proto::trace::v1::Span {
+        name: "a".repeat(bytes),
+        ..span(1, number, 1, SpanKind::Internal)
+    };
+    let count = || receiver.taken().into_values().flatten().count();
+    send(&world, 0, &timeout(1, "bank"));
+    let mut sent = 2;
+    for (numbers, bytes) in [(10..45, 1 << 20), (45..80, 1 << 20), (80..81, 1)] {
+        sent += numbers.clone().count();
+        numbers.for_each(|it| send(&world, 0, &[step(it, bytes)]));
+        exporter.runs_until("a piece", || {
+            linger(1);
+            count() >= sent
+        });
+    }
+    let mut show = world.etg(&format!("show --store store {:032x} --json", 1));
+    let shown: serde_json::Value = serde_json::from_slice(&show.succeeds().stdout()).unwrap();
+    assert!(shown.to_string().contains("server.address"), "the last piece is taken for a snapshot");
+    send(&world, 0, &[callee(1)]);
+    world.end_streams();
+    exporter.succeeds();
+    assert_eq!((count(), distinct(&receiver, 1)), (sent + 1, sent + 1));
 }
 
 /// The root fails too, in another tenant, and comes last.

@@ -279,6 +279,9 @@ impl<'a> Indexer<'a> {
             Section::Resent | Section::SampledResent => unreachable!("only exporters read these"),
             Section::Traces | Section::Sampled => Kind::Trace,
         };
+        if notes.as_ref().is_some_and(|it| it.has_only_new_spans) {
+            return self.spans += gathered.span_count();
+        }
         let mut workload = Workload::new(self.common, gathered);
         let (marks, unanswered_peers) = self.examine(plan, kind, gathered, marks, &mut workload);
         let (outlines, skimmed_errors) = self.outlines(section, gathered, &mut workload);
