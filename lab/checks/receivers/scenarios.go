@@ -570,6 +570,8 @@ func scenarios() (all []Scenario) {
 		everything := []option{allPolicies, counts, page, shared(4), balanced, nodes(2, 2, 2), func(s *Setup) { s.Release = previous }}
 		add("upgrade-swap", "nodes drain in any order and return with the new release, `etg upgrade` confirms it, and workers fail", 190,
 			inTurn(0, swap(rollOut), after(15, chaos(1, workers...))), append(everything, bucket)...)
+		add("upgrade-in-order", "the receivers, the readers, the collectors and the assemblers get the new release in that order", 150,
+			swap(rollOutInOrder), append(everything, bucket)...)
 		add("upgrade-mixed-chaos", "one node of each role has the new release while every role fails, and then the upgrade is finished", 200,
 			inTurn(0, swap(inTurn(0, mixReleases(90), killOldNodes))), append(everything, failover, bucket)...)
 	}

@@ -59,7 +59,9 @@ func (v *verdict) judgeNewReaders() {
 
 // replaceReaders gives commands, exporters and the page the new release.
 func (w *World) replaceReaders() {
-	w.isUpgraded.Store(true)
+	if w.isUpgraded.Swap(true) {
+		return
+	}
 	for i := range w.backend.exporters {
 		w.backend.exporters[i].signal(syscall.SIGKILL)
 	}
@@ -83,6 +85,20 @@ func rollOut(w *World) {
 		left[at].isUpgraded.Store(true)
 		w.restart(left[at])
 		left = slices.Delete(left, at, at+1)
+	}
+}
+
+// rollOutInOrder follows the manual: the receivers, then the readers, and then the collectors and the assemblers.
+func rollOutInOrder(w *World) {
+	for _, role := range []string{"receiver", "collector", "assembler"} {
+		for _, n := range w.all(role) {
+			n.isUpgraded.Store(true)
+			w.restart(n)
+			rest(w.Lag)
+		}
+		if role == "receiver" {
+			w.replaceReaders()
+		}
 	}
 }
 

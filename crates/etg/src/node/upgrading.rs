@@ -1,7 +1,8 @@
 //! Raises a store that an older release has written to the [`Version`] of this one, without an interruption of the intake.
 //!
-//! A node of an older release exits within seconds once the version rises, and a receiver does so without draining. So the
-//! version must rise only after the last older receiver has handed over to a new one. Until then:
+//! A node of an older release exits within seconds once the version rises, and a receiver does so without draining. A page of
+//! version 14 or earlier does not exit, and denies every later trace. So the version must rise only after the last older receiver
+//! has handed over to a new one, and the last older page has gone. Until then:
 //!
 //! - New receivers take requests, and write segments that the older collectors can read.
 //! - New assemblers report ready, so that a rollout goes on, and do nothing.
@@ -9,13 +10,13 @@
 //!
 //! The older nodes go on with the output for as long as they have a collector and an assembler. After that, traces wait.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use etg_core::Version;
 use etg_log::Log;
 use etg_status::Monitor;
-use etg_store::{Manifest, SettingsOrigin, Store, StoreError};
+use etg_store::{Manifest, ReaderKind, ReaderReport, SettingsOrigin, Store, StoreError};
 use tracing::{info, warn};
 
 use super::following::live_receivers;
@@ -23,7 +24,7 @@ use crate::flags::policies;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
-/// Returns once `store` has the newest version. It raises that as soon as no older receiver reports to `log`.
+/// Returns once `store` has the newest version. It raises that as soon as no older receiver or page reports.
 pub async fn await_newest_version(
     store: &Store,
     manifest: &Manifest,
@@ -36,7 +37,7 @@ pub async fn await_newest_version(
     monitor.set_ready();
     let mut awaited = None;
     loop {
-        match raise_unless_receiving(store, log).await {
+        match raise_unless_needed(store, log).await {
             Ok(None) => break,
             Ok(older) if older == awaited => {}
             Ok(older) => {
@@ -58,18 +59,44 @@ pub async fn await_newest_version(
     Ok(())
 }
 
-/// Raises `store` to the newest version, unless an older receiver is reporting to `log`. Returns a clause that names that receiver.
+/// Raises `store` to the newest version, unless an older page is reporting, or an older receiver to `log`. Returns a clause that
+/// names that process.
 ///
-/// A receiver that has died or is paused holds nothing up. Whatever it acknowledges after a pause is still read.
-pub async fn raise_unless_receiving(store: &Store, log: Option<&Log>) -> Result<Option<String>> {
+/// One that has died or is paused holds nothing up. Whatever a receiver acknowledges after a pause is still read. Nor does an older
+/// exporter, which exits and loses nothing. Its backend would wait just as long if the output did.
+pub async fn raise_unless_needed(store: &Store, log: Option<&Log>) -> Result<Option<String>> {
     let manifest = store.manifest().await?.context("the store has lost its manifest")?;
-    if let Some(log) = log.filter(|_| manifest.version < Version::NEWEST)
-        && let [older, ..] =
-            live_receivers(log, |it| it.newest_version < Version::NEWEST).await?[..]
-    {
-        return Ok(Some(format!("receiver {} is of an older release", older.id)));
+    if manifest.version < Version::NEWEST {
+        let older_receiver = async {
+            let Some(log) = log else { return Ok(None) };
+            let older = live_receivers(log, |it| it.newest_version < Version::NEWEST).await?;
+            anyhow::Ok(older.first().map(|it| format!("receiver {}", it.id)))
+        };
+        let (receiver, page) = tokio::try_join!(older_receiver, live_older_page(store))?;
+        if let Some(older) = receiver.or(page) {
+            return Ok(Some(format!("{older} is of an older release")));
+        }
     }
     store.raise_version(Version::NEWEST).await?;
+    Ok(None)
+}
+
+/// Names a page of an older release that goes on reporting. That takes no clock of its machine.
+async fn live_older_page(store: &Store) -> Result<Option<String>> {
+    let older = async || {
+        let is_older =
+            |it: &ReaderReport| it.kind == ReaderKind::Index && it.newest_version < Version::NEWEST;
+        anyhow::Ok(Vec::from_iter(store.reader_reports().await?.into_iter().filter(is_older)))
+    };
+    let (before, began) = (older().await?, Instant::now());
+    let mut now = before.clone();
+    while !now.is_empty() && began.elapsed() < 3 * store.reader_report_interval() {
+        tokio::time::sleep(RETRY_INTERVAL / 2).await;
+        now = older().await?;
+        if let Some(live) = now.iter().find(|it| !before.contains(it)) {
+            return Ok(Some(format!("the page {}", live.name)));
+        }
+    }
     Ok(None)
 }
 

@@ -5,7 +5,10 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use etg_core::Version;
 use etg_harness::{Signal, free_address};
+use etg_store::{ReaderKind, ReaderReport, Store};
+use tokio::runtime::Runtime;
 
 use crate::harness::{Sender, World};
 use crate::hold::{callee, cat, exception};
@@ -70,6 +73,32 @@ fn new_nodes_take_requests_and_change_nothing_else_until_the_last_older_receiver
         let id = whole.split_inclusive(':').next().unwrap();
         assert_eq!(Vec::from_iter(traces.iter().filter(|it| it.starts_with(id))), [whole]);
     }
+}
+
+/// Such a page would go on, and answer 404 for every later trace.
+#[test]
+fn the_version_does_not_rise_beside_an_older_page() {
+    let world = unpack(14, "sharded");
+    let (store, runtime) =
+        (Store::in_folder(&world.path("store")).unwrap(), Runtime::new().unwrap());
+    let mut nonces = 1..;
+    let mut report = || {
+        let (name, kind, health) = ("old".into(), ReaderKind::Index, Default::default());
+        let (nonce, newest_version) = (nonces.next().unwrap(), Version::V14);
+        let report = ReaderReport { name, kind, nonce, health, newest_version };
+        runtime.block_on(store.write_reader_report(&report)).unwrap();
+    };
+    report();
+    let [collector, address] = [(); 2].map(|()| free_address().unwrap());
+    let members = format!("--collectors {collector} --assemblers {address}");
+    let mut assembler = world.etg(&format!("assembler --store store --listen {address} {members}"));
+    crate::harness::wait_for("the assembler to wait", || {
+        report();
+        assert_eq!(version_of(&world), 14);
+        assembler.stderr().contains("the page old is of an older release").then_some(())
+    });
+    // The page has died, and has left its report behind.
+    assembler.runs_until("the new version", || version_of(&world) == NEWEST);
 }
 
 #[test]

@@ -489,7 +489,7 @@ impl Search {
     async fn raise_version(&self) -> Result<()> {
         let location = self.manifest.log.map(|_| self.log_location()).transpose()?;
         let log = location.as_ref().map(Log::open).transpose()?;
-        if let Some(older) = upgrading::raise_unless_receiving(&self.store, log.as_ref()).await? {
+        if let Some(older) = upgrading::raise_unless_needed(&self.store, log.as_ref()).await? {
             bail!(
                 "nothing was given up, as {older}; replace it first, or run this command of its release"
             );
