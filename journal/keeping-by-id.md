@@ -34,7 +34,27 @@ A `drop` policy or the limit may have left it out, and those are just the error 
 | Write it again as a trace or a late record, with a note | Every reader must know the note, and `etg cat --format items` copies whole pages. One that forgets it prints the trace twice |
 | Pull it again, into a section that only exporters read | Chosen. A reader that does not know the section cannot be wrong. The release records the marks of such a trace, so it is resent with them |
 
-Late records that the limit has left out of an exported trace are not resent. The records do not say which spans those were, so the backend would get others twice.
+A trace can also be exported in part. The limit may have left out its late records, which at first stayed unsent. Or it was exported as a sampled trace and dropped when it failed, and then its first spans came twice.
+
+| Option | Verdict |
+|---|---|
+| Record the windows whose output was not sent, and look up each span's first window | A span is remembered anew with each copy, and its first record can expire |
+| List those spans in the trace's record | Every lookup of a leaked trace would decode them all |
+| Note each such span in the index of late spans, under a key of its own | Chosen. It costs an element for each span that is treated unlike its trace, and only a request looks it up |
+
+A sampled trace whose late records were left out still has all its spans sent again if it fails, unless a request has resent them all before.
+
+## Two races
+
+An independent check found two ways in which a request was confirmed and never served. Both come from reading the folder only at certain moments.
+
+- **A request came while the last plan was being written.** The leader had listed the folder, and the command saw no last plan yet. The leader now leaves a mark before that listing. A command that finds the mark waits for the plan.
+- **A ring of the bell was undone.** The first try of an earlier ring landed late, and put the value back that the leader had heard. Once the bell has ever rung, the leader now also lists the folder every 8 s. That costs $1.60 a month on S3, and nothing in a store in which nobody has asked.
+
+## Many traces
+
+`--where` refused over 5,000 traces. To store all requests at once would put them all into the leader's memory, so the command stores them as the cluster takes them, and leaves room for other people's.
+The lookback stands still only for those that are stored. So the command warns if it has waited for longer than the lookback exceeds `--since`. It refuses over a million traces.
 
 ## Cost
 

@@ -111,7 +111,7 @@ plant stuck-standby-is-waited-for the_last_healthy_assembler \
 plant all-standbys-take-over the_first_standby_alone \
     'team.rank(it.0.node) < rank' 'false'
 plant first-assembler-takes-leadership-back not_handed_back \
-    'health.planning.is_some()' 'self.id > 0 && health.planning.is_some()'
+    'health.planning.is_some()' 'self.rank() > 0 && health.planning.is_some()'
 plant no-grace-at-start starts_a_little_later \
     'Instant::now() < grace_until' 'false'
 plant rivals-never-yield of_two_leaders \
@@ -1077,7 +1077,7 @@ file=planner/src/receivers/queues.rs plant queue-holds-pulling-back but_not_thei
 
 file=leader/src/assignment.rs
 plant shard-moves-before-its-new-home-is-ready an_assembler_that_leaves_is_asked \
-    '(0..).zip(former).zip(homes.iter())' '(0..0).zip(former).zip(homes.iter())'
+    'node != home' 'false'
 file=leader/src/event_loop.rs
 plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
     'self.assignment.lock().unwrap().set_team(team)' 'drop(team)'
@@ -1137,7 +1137,13 @@ file=assembler/src/table/keeping.rs
 plant a-kept-trace-gets-no-row a_trace_that_is_asked_for_twice \
     'whereabouts.and_then(|it| it.trigger(plan, id))' 'None'
 plant a-dropped-trace-is-not-resent an_error_trace_that_exporters_have_left_out \
-    '!past.is_exported() && whereabouts.is_some()' 'false'
+    '(!past.is_exported() || has_unsent_late) && whereabouts.is_some()' 'false'
+plant unsent-late-records-stay-unsent late_records_that_the_limit_has_left_out \
+    'past.routing.has_unsent_spans() && !past.routing.is_requested' 'false'
+plant resent-late-records-come-with-the-failure late_records_that_the_limit_has_left_out \
+    'is_resent && routing.unsent_late_at >= Some(table_of(plan).searches_from)' 'false'
+file=assembler/src/table/resending.rs plant a-resent-trace-repeats-its-sampled-spans a_resent_error_trace_leaves_out \
+    'routing.exported_in.map(|_| Exception::SentAsSampled)' 'None'
 file=assembler/src/table/examining.rs
 plant a-kept-trace-is-never-old a_trace_whose_start_has_left \
     'is_requested && kept.row.class() == Class::Sampled' 'false'
@@ -1145,3 +1151,14 @@ plant a-request-lapses-at-a-failure no_policy_drops_a_kept_trace \
     'if is_requested { TraceNotes::of_requested() } else { verdict }' 'verdict'
 file=assembler/src/table/links.rs plant all-links-are-followed no_more_than_128_links \
     'linked.len() > KeepRequest::LINKS_MAX' 'false'
+file=leader/src/keeping.rs plant the-last-plan-is-not-announced a_request_that_races_with_the_last_plan \
+    'self.with_store(Task::CreatePlan, announce).await?' 'drop(announce)'
+file=assembler/src/table/examining.rs plant a-link-alone-is-kept a_trace_that_is_only_linked_to \
+    'findings.spans > 0' 'true'
+file=assembler/src/table/keeping.rs
+plant a-kept-trace-begins-at-its-last-entry a_fault_marks_a_kept_trace \
+    'self.entered_after..end' 'end..end'
+plant a-resent-trace-lacks-what-is-ahead a_trace_is_resent_whole_just_after \
+    'is_resent && !past.lacks(it)' 'false'
+file=planner/src/table.rs plant the-lookback-passes-a-waiting-request the_lookback_stands_still \
+    'errors_sent.min(self.requests.oldest_came_at())' 'errors_sent'

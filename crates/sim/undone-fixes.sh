@@ -984,3 +984,17 @@ plant a-truncation-awaits-no-copy each_line_that_a_truncation \
 file=source/src/files/naming.rs
 plant generations-count-upwards positions_run_on \
     'Reverse(it)' 'Reverse(GENERATIONS_MAX - it)'
+
+# Routing, lost pieces and requests to keep traces, as a backend sees them.
+suite=program
+file=export/src/routing/mod.rs
+plant late-records-ignore-the-route each_trace_goes_whole_to_the_exporters \
+    'has_errors && was_chosen || has_had_sampled' 'has_errors'
+plant an-exporter-ignores-its-class each_trace_goes_whole_to_the_exporters \
+    'self.classes != other' 'true'
+file=export/src/otlp/mod.rs plant routes-are-not-saved late_records_follow_after_the_exporter_was_killed \
+    'source.router.chosen.save().await' 'Ok::<(), StoreError>(())'
+file=export/src/otlp/request.rs plant tenants-share-a-request each_request_has_the_traces_of_the_tenant \
+    'by_tenant.then(|| part.0.tenant())' 'None'
+file=export/src/otlp/progress.rs plant lost-pieces-are-not-mended 'a_trace_becomes_whole_if_a_piece a_trace_is_sent_whole_if_retention' \
+    'Some(Mending::after_loss(self.mending, windows))' 'None'

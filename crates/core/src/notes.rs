@@ -60,6 +60,9 @@ pub struct TraceNotes {
     /// It is [kept on request](crate::Keeping), so no policy and no limit applies to it or to its late records.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_requested: bool,
+    /// It is resent on request, and has only the spans of late records that the limit on exports had left out.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_late: bool,
 }
 
 /// What exporters do with a trace and its late records.

@@ -2,18 +2,21 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use etg_core::{KeepRequest, PartSummary, Plan};
 use etg_planner::{Planner, Task};
 use etg_store::{Store, StoreError};
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::driver::{Driver, Performed};
 use super::halt::Halt;
 
 const REQUESTS_AT_ONCE: usize = 16;
+/// An old ring that lands late can undo a new one. So once the bell has ever rung, the requests are also listed this often.
+const LISTING_INTERVAL: Duration = Duration::from_secs(8);
 
 /// The request of this `name`. One that is damaged names no trace, so that it is deleted like any other.
 async fn read(store: &Store, name: String) -> Result<Option<KeepRequest>, StoreError> {
@@ -62,13 +65,15 @@ impl Driver<'_> {
             return std::future::pending().await;
         }
         let (store, mut heard, mut served) = (&self.assembler.store, 0, Vec::new());
+        let mut listed_at = Instant::now();
         loop {
             sleep(store.keep_poll_interval()).await;
+            let is_listing_due = heard != 0 && listed_at.elapsed() >= LISTING_INTERVAL;
             if let Ok(ring) = store.last_ring_for_keeping().await
-                && ring != heard
+                && (ring != heard || is_listing_due)
                 && let Ok(requests) = self.new_requests().await
             {
-                heard = ring;
+                (heard, listed_at) = (ring, Instant::now());
                 self.announce_requests(requests);
             }
             served.extend(self.with_planner(Planner::take_served_requests));
@@ -101,6 +106,8 @@ impl Driver<'_> {
         if !plan.is_last() || !self.can_keep() {
             return Ok(plan);
         }
+        let announce = || self.assembler.store.announce_last_plan(plan.window);
+        self.with_store(Task::CreatePlan, announce).await?;
         self.announce_requests(self.with_store(Task::CreatePlan, || self.new_requests()).await?);
         Ok(self.with_planner(Planner::amend_last_plan))
     }

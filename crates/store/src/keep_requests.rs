@@ -5,6 +5,7 @@
 //! | `keep/asked-NONCE-COUNT` | The COUNT traces that a person has asked for |
 //! | `keep/links-WINDOW-SHARD` | The traces to which the error traces of that part link. It is stored before the part |
 //! | `keep/bell` | A [bell](crate::bell) for the first kind. The leader learns of the second from the part's counts |
+//! | `keep/closing-WINDOW` | Nothing. A leader is about to store that window's plan as the last, and may have listed the requests already |
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,6 +24,9 @@ const LINKS: &str = "links-";
 const WAITING_TRACES_MAX: usize = 50_000;
 /// So many requests may wait. A new leader reads them all before it plans.
 const WAITING_REQUESTS_MAX: usize = 500;
+/// A request waits a minute for a plan that may be the last.
+const CLOSING_POLLS_MAX: u32 = 240;
+const CLOSING_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why a request to keep traces was not confirmed.
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +37,11 @@ pub enum KeepError {
     /// No window is left.
     #[error("the streams have ended, so no window is left to output a trace")]
     Ended,
+    /// It is unknown whether a window is left.
+    #[error(
+        "the streams are ending, and no cluster has said whether it still takes the request; try again"
+    )]
+    Ending,
     /// It names this many traces.
     #[error("these are {0} traces, and one request keeps at most {max}", max = KeepRequest::TRACES_MAX)]
     TooMany(usize),
@@ -56,6 +65,10 @@ fn path(name: &str) -> Path {
     Path::from(KEEP).join(name)
 }
 
+fn closing(window: WindowId) -> Path {
+    path(&format!("closing-{:010}", window.0))
+}
+
 fn object(ids: impl IntoIterator<Item = TraceId>) -> Envelope {
     Envelope::of_json(&Vec::from_iter(ids.into_iter().map(|it| it.to_string())))
 }
@@ -73,6 +86,18 @@ impl Store {
         }
     }
 
+    /// Fails unless a request for so many `further` traces may wait beside those that do.
+    pub async fn check_room_to_keep(&self, further: usize) -> Result<(), KeepError> {
+        let names = self.keep_request_names().await?;
+        let count = |name: &String| name.strip_prefix(ASKED)?.split_once('-')?.1.parse().ok();
+        let counts = Vec::<usize>::from_iter(names.iter().filter_map(count));
+        let (requests, traces) = (counts.len(), counts.into_iter().fold(0, usize::saturating_add));
+        if requests >= WAITING_REQUESTS_MAX || traces > WAITING_TRACES_MAX - further {
+            return Err(KeepError::Busy { requests, traces });
+        }
+        Ok(())
+    }
+
     /// Stores a person's request to keep the traces with these `ids`, which are listed in that order. It is durable once this
     /// returns. The `nonce` must be random.
     pub async fn request_keeping(
@@ -85,21 +110,29 @@ impl Store {
             return Err(KeepError::TooMany(ids.len()));
         }
         self.check_can_keep(manifest).await?;
-        let names = self.keep_request_names().await?;
-        let count = |name: &String| name.strip_prefix(ASKED)?.split_once('-')?.1.parse().ok();
-        let counts = Vec::<usize>::from_iter(names.iter().filter_map(count));
-        let (requests, traces) = (counts.len(), counts.into_iter().fold(0, usize::saturating_add));
-        if requests >= WAITING_REQUESTS_MAX || traces > WAITING_TRACES_MAX - ids.len() {
-            return Err(KeepError::Busy { requests, traces });
-        }
+        self.check_room_to_keep(ids.len()).await?;
         let name = path(&format!("{ASKED}{nonce:016x}-{}", ids.len()));
         self.create(&name, &object(ids.iter().copied())).await?;
         self.ring(KEEP.into(), nonce).await?;
-        // The last plan may have been made meanwhile, and then the request has not been taken.
-        match self.check_can_keep(manifest).await {
-            Err(KeepError::Ended) if self.size(&name).await?.is_some() => Err(KeepError::Ended),
-            _ => Ok(()),
+        // The last plan may have been made meanwhile, or may be on its way, and then the request has not been taken.
+        for _ in 0..CLOSING_POLLS_MAX {
+            let latest = self.latest_plan().await?;
+            if latest.as_ref().is_some_and(|it| it.is_last()) {
+                return self.size(&name).await?.map_or(Ok(()), |_| Err(KeepError::Ended));
+            }
+            let next = latest.map_or(WindowId(0), |it| it.window.next());
+            if self.size(&closing(next)).await?.is_none() {
+                return Ok(());
+            }
+            tokio::time::sleep(CLOSING_POLL_INTERVAL).await;
         }
+        Err(KeepError::Ending)
+    }
+
+    /// A leader calls this before it lists the requests for the last time, as it makes the plan of `window` the last. So either
+    /// it finds a request, or [whoever makes that](Self::request_keeping) finds this mark and awaits the plan.
+    pub async fn announce_last_plan(&self, window: WindowId) -> Result<(), StoreError> {
+        self.create(&closing(window), &object([])).await.map(drop)
     }
 
     /// How often the leader reads [`Self::last_ring_for_keeping`]. That is all that the requests cost while nobody makes any.

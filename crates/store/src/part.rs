@@ -76,6 +76,16 @@ impl Section {
         matches!(self, Self::Late | Self::SampledLate)
     }
 
+    /// The section by which exporters treat an output of this one that has these `notes`. Resent late spans count as a late record.
+    #[must_use]
+    pub fn for_exporters(self, notes: &TraceNotes) -> Self {
+        match self {
+            Self::Resent if notes.is_late => Self::Late,
+            Self::SampledResent if notes.is_late => Self::SampledLate,
+            _ => self,
+        }
+    }
+
     /// Whether it is only for exporters.
     pub fn is_resent(self) -> bool {
         matches!(self, Self::Resent | Self::SampledResent)

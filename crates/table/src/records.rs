@@ -23,7 +23,7 @@ pub enum IndexKind {
     /// From a trace's key to its [`Record`]s.
     Records,
     /// From a [`late_span_key`] to the [`LateSpan`]s that say when that span was output. It also has the spans of large
-    /// traces, so that a record stays small.
+    /// traces, so that a record stays small, and the [exceptions](crate::Exception) for exporters.
     LateSpans,
     /// From a trace's key to the copies of its row that were saved, with their spans, while it was held.
     Rows,

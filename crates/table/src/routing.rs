@@ -13,8 +13,10 @@ pub struct Routing {
     pub exported_in: Option<WindowId>,
     /// The last window that is known to have output spans of the trace. The record of a release implies its own.
     pub output_in: Option<WindowId>,
-    /// The trace is sampled, and the limit on exports has left out a late record of it. If it fails, all its spans are sent again.
-    pub has_unsent_spans: bool,
+    /// Set if the limit on exports has left out late records of it. None of their spans had entered before this time.
+    pub unsent_late_at: Option<LogicalTime>,
+    /// All those spans were resent on request.
+    pub has_resent_late: bool,
     /// As [`TraceNotes::is_requested`].
     pub is_requested: bool,
     /// Set if exporters have left the trace itself out.
@@ -37,6 +39,11 @@ impl Routing {
         Self { tenant: tenant.clone(), exported_in, is_requested, ..Self::default() }
     }
 
+    /// Whether exporters lack spans of its late records. If it is sampled and then fails, all its spans are sent again.
+    pub fn has_unsent_spans(&self) -> bool {
+        self.unsent_late_at.is_some() && !self.has_resent_late
+    }
+
     /// The same after a `window` that has output a late record, if there was one.
     #[must_use]
     pub fn after(&self, window: Option<WindowId>) -> Self {
@@ -48,7 +55,8 @@ impl Routing {
         self.tenant = std::mem::take(&mut self.tenant).max(other.tenant);
         self.exported_in = self.exported_in.max(other.exported_in);
         self.output_in = self.output_in.max(other.output_in);
-        self.has_unsent_spans |= other.has_unsent_spans;
+        self.unsent_late_at = self.unsent_late_at.into_iter().chain(other.unsent_late_at).min();
+        self.has_resent_late |= other.has_resent_late;
         self.is_requested |= other.is_requested;
         self.unsent = self.unsent.or(other.unsent);
     }

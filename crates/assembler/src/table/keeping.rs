@@ -9,7 +9,7 @@
 //! | Has postings, and is not released | A sampled row, with a [`Trigger`] in its newest block. From there on it is like any other |
 //! | Has no posting yet | Nothing yet. Its first span is a trigger, and is found as [late spans](super::late_rows) are |
 //! | Was output and exported | A renewal, and no limit on its late records |
-//! | Was output and not exported | The same, and it is [pulled again](super::resending) for the exporters |
+//! | Was output, and it or a late record was not exported | The same, and it is [pulled again](super::resending) for the exporters |
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
@@ -191,8 +191,13 @@ impl<'a> Table<'a> {
         past: Past,
         whereabouts: Option<Whereabouts>,
     ) -> Result<Option<Record>, CallError> {
-        let is_resent = !past.is_exported() && whereabouts.is_some();
-        let routing = past.routing.after(is_resent.then_some(plan.window));
+        let has_unsent_late = past.routing.has_unsent_spans() && !past.routing.is_requested;
+        let is_resent = (!past.is_exported() || has_unsent_late) && whereabouts.is_some();
+        // The unsent late spans may all have left the lookback, so only a whole trace is sure to be an output of this window.
+        let mut routing =
+            past.routing.after((is_resent && !past.is_exported()).then_some(plan.window));
+        routing.has_resent_late |=
+            is_resent && routing.unsent_late_at >= Some(table_of(plan).searches_from);
         let is_freed = !routing.is_requested && (past.is_exported() || is_resent);
         // The release may have had blocks that are not owned yet, and no late record will bring those.
         let mut wanted = Wanted::default();
@@ -204,7 +209,7 @@ impl<'a> Table<'a> {
         let mut kept = existing.unwrap_or_else(|| Kept::new(Row::failed_again(id, past, plan)));
         if let State::Released(released) = &mut kept.row.state {
             released.is_resent = is_resent;
-            released.past.routing.is_requested |= is_freed && !is_resent;
+            released.past.routing.is_requested |= is_freed && released.past.is_exported();
         }
         kept.row.pulled.is_complete &= !is_resent;
         kept.touch(plan.window, &mut self.touched);

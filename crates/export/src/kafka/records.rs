@@ -119,7 +119,11 @@ impl<'a> RecordWriter<'a> {
             let headers = [
                 trace.section.is_sampled().then(|| ("etg-sampled", "true".to_owned())),
                 trace.is_continuation.then(|| ("etg-continued", "true".to_owned())),
-                trace.section.is_late().then(|| ("etg-late", "true".to_owned())),
+                trace
+                    .section
+                    .for_exporters(&trace.notes)
+                    .is_late()
+                    .then(|| ("etg-late", "true".to_owned())),
                 has_doubts.then(|| ("etg-possibly-incomplete", "true".to_owned())),
                 has_doubts.then(|| ("etg-reasons", trace.doubts.names())),
                 is_split.then(|| ("etg-piece", number.to_string())),

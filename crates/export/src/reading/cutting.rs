@@ -211,12 +211,14 @@ impl Cutter<'_> {
             }
             _ => None,
         };
-        let (section, window) = (self.page.section, self.page.plan().window);
+        let (section, window) = (self.page.section.for_exporters(notes), self.page.plan().window);
         let may_have_lost_a_piece = |last_lost| {
             section == Section::Traces && notes.first_piece_in.is_some_and(|it| it <= last_lost)
         };
         let course = match section {
-            _ if !self.source.only_pieces_until.is_none_or(may_have_lost_a_piece) => Course::LeftOut,
+            _ if !self.source.only_pieces_until.is_none_or(may_have_lost_a_piece) => {
+                Course::LeftOut
+            }
             Section::Arriving if !self.early.sends(notes, window) => Course::LeftOut,
             _ => self.courses.of(id, section, notes),
         };

@@ -74,11 +74,12 @@ fn read_page(
         if !std::mem::replace(&mut is_within_a_trace, true) {
             let id = trace_id(format, element).ok_or_else(|| page.damaged())?;
             let notes = page.notes(id).unwrap_or_else(|| no_notes.clone());
-            outputs.push(Output { id, section: page.section, notes, is_met: false });
+            let section = page.section.for_exporters(&notes);
+            outputs.push(Output { id, section, notes, is_met: false });
         }
         let output = outputs.last_mut().expect("a trace has begun");
         output.is_met =
-            output.is_met || !page.section.is_late() && matcher.meets(element, contexts)?;
+            output.is_met || !output.section.is_late() && matcher.meets(element, contexts)?;
         Ok::<_, StoreError>(())
     })?;
     outputs.retain(|it| it.is_met || it.section.is_late() || it.notes.supersedes);

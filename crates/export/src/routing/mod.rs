@@ -95,7 +95,9 @@ impl Selection {
             [Classes::Sampled, Classes::Error].map(|other| self.classes != other);
         let has_had_sampled = has_sampled && notes.exported_in >= Some(sampled_from) && was_chosen;
         let is_sent = match section {
-            Section::Traces | Section::Arriving if has_had_sampled => return Course::Continued,
+            Section::Traces | Section::Arriving | Section::Resent if has_had_sampled => {
+                return Course::Continued;
+            }
             Section::Traces | Section::Arriving | Section::Resent => has_errors && is_met,
             Section::Late => has_errors && was_chosen || has_had_sampled,
             Section::Sampled | Section::SampledResent => has_sampled && is_met,

@@ -32,6 +32,7 @@ pub async fn keep(
     let status = match error {
         KeepError::Store(error) => return Err(anyhow::Error::from(error).into()),
         KeepError::Busy { .. } => StatusCode::TOO_MANY_REQUESTS,
+        KeepError::Ending => StatusCode::SERVICE_UNAVAILABLE,
         KeepError::Unsupported | KeepError::Ended | KeepError::TooMany(_) => StatusCode::CONFLICT,
     };
     Err(ApiError { status, message: error.to_string() })

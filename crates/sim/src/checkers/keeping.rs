@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use etg_core::WindowId;
+use etg_core::{Export, WindowId};
 use etg_store::Section;
 
 use super::span_metrics::traffic;
@@ -60,6 +60,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         &[
             ("only_what_was_asked_for_is_kept", only_what_was_asked_for_is_kept),
             ("a_kept_trace_comes_once", a_kept_trace_comes_once),
+            ("a_resent_trace_repeats_no_span", a_resent_trace_repeats_no_span),
             ("a_kept_trace_is_exported_whole", a_kept_trace_is_exported_whole),
             ("a_kept_trace_without_its_start_is_marked", a_trace_without_its_start_is_marked),
         ],
@@ -87,6 +88,12 @@ impl Evidence<'_> {
             .map(|it| it.window)
     }
 
+    /// Whether retention can make the store forget a trace.
+    fn may_forget(&self) -> bool {
+        let layout = &self.scenario.layout;
+        layout.retains() || layout.retention.sampled_age.is_some()
+    }
+
     /// Whether nothing was given up, and the lookback was never cut short for lack of room.
     fn is_intact(&self) -> bool {
         let Self { scenario, record, .. } = self;
@@ -112,17 +119,15 @@ fn only_what_was_asked_for_is_kept(evidence: &Evidence) -> Result<(), String> {
 /// A sampled trace that fails later comes again as an error trace, so each class counts by itself. Retention can make the store
 /// forget a trace, but not within its lookback.
 fn a_kept_trace_comes_once(evidence: &Evidence) -> Result<(), String> {
-    let layout = &evidence.scenario.layout;
-    let may_forget = layout.retains() || layout.retention.sampled_age.is_some();
     for &(_, trace) in evidence.requests.iter().filter(|_| evidence.is_intact()) {
         for is_sampled in [false, true] {
             let of_class =
                 evidence.offered(trace).filter(|it| it.section.is_sampled() == is_sampled);
             let sent = Vec::from_iter(of_class.filter(|it| it.is_sent));
-            let is_forgotten = may_forget
+            let is_forgotten = evidence.may_forget()
                 && sent.windows(2).any(|it| it[1].read_at > it[0].read_at + evidence.lookback);
             let spans = Vec::from_iter(sent.iter().flat_map(|it| &it.spans));
-            let is_once = sent.iter().filter(|it| !it.section.is_late()).count() <= 1
+            let is_once = sent.iter().filter(|it| !it.is_late).count() <= 1
                 && BTreeSet::from_iter(&spans).len() == spans.len();
             ensure(is_once || is_forgotten, || format!("{sent:?}"))?;
         }
@@ -130,18 +135,39 @@ fn a_kept_trace_comes_once(evidence: &Evidence) -> Result<(), String> {
     Ok(())
 }
 
+/// That also goes for the spans which were exported with a sampled trace before it failed. But if the limit has left out a late record
+/// of that, the error trace has all spans sent again.
+fn a_resent_trace_repeats_no_span(evidence: &Evidence) -> Result<(), String> {
+    let (mut sent, mut cut_short) = (BTreeSet::new(), BTreeSet::new());
+    let is_known = evidence.is_intact() && !evidence.may_forget();
+    let offers = evidence.record.offers.iter().flatten();
+    for offer in offers.filter(|it| is_known && it.section != Section::Arriving) {
+        if !matches!(offer.notes.export, Export::Sent(_)) {
+            cut_short.extend((offer.section == Section::SampledLate).then_some(offer.id));
+            continue;
+        }
+        let may_repeat = !offer.section.is_resent()
+            || !offer.section.is_sampled() && cut_short.contains(&offer.id);
+        for span in &offer.spans {
+            let is_new = sent.insert((offer.id, span.hash));
+            let is_right = if span.was_sampled { !is_new } else { is_new };
+            ensure(is_right || may_repeat, || format!("{span:?} in {offer:?}"))?;
+        }
+    }
+    Ok(())
+}
+
 /// Exporters get each span from a lookback before the request to a lookback after it. With receivers, a span may enter long after it
-/// was due, so only those from before the request count. The limit may have left late records out before it.
+/// was due, so only those from before the request count.
 fn a_kept_trace_is_exported_whole(evidence: &Evidence) -> Result<(), String> {
     let reach = evidence.lookback.saturating_sub(NOTICE);
     for &(at, trace) in evidence.requests.iter().filter(|_| evidence.is_intact()) {
         let until = if evidence.scenario.world.has_log() { at } else { at + reach };
         let (offered, listed_in) = (evidence.offered(trace), evidence.first_listing(trace));
-        let is_whole_sent = offered.clone().any(|it| it.is_sent && !it.section.is_late());
-        let counts =
-            |it: &&Offered| it.is_sent || it.section.is_late() && Some(it.window) < listed_in;
+        let sent = offered.clone().filter(|it| it.is_sent);
+        let is_whole_sent = sent.clone().any(|it| !it.is_late);
         for (span, _) in evidence.spans(trace).filter(|it| at <= it.1 + reach && it.1 <= until) {
-            let is_sent = offered.clone().filter(counts).any(|it| it.spans.contains(&span));
+            let is_sent = sent.clone().any(|it| it.spans.contains(&span));
             ensure(is_whole_sent && is_sent, || {
                 let (spans, offered) =
                     (Vec::from_iter(evidence.spans(trace)), Vec::from_iter(offered.clone()));

@@ -9,12 +9,13 @@ use crate::scenario::Scenario;
 use crate::world::to_lines;
 
 /// Every trace, late record and snapshot in `store`, in order, with `None` before each part that was given up.
-/// It is empty unless some exporter of the `scenario` has `--early`.
+/// It is empty unless some exporter of the `scenario` has `--early`, or traces may be kept on request.
 pub async fn offers(scenario: &Scenario, store: &Store) -> Vec<Option<Offer>> {
-    let Some(format) = scenario.layout.exports_early_from.map(|_| scenario.world.format) else {
+    if scenario.layout.exports_early_from.is_none() && !scenario.layout.may_keep() {
         return Vec::new();
-    };
-    let mut output = Output::new(store.clone()).with_sections(Sections::Everything);
+    }
+    let format = scenario.world.format;
+    let mut output = Output::new(store.clone()).with_sections(Sections::OutputWithArriving);
     let (mut offers, mut current) = (Vec::new(), None);
     while let Ok(Next::Page(mut part)) = output.next_part().await {
         offers.extend(part.is_placeholder().then_some(None));

@@ -27,7 +27,7 @@ pub async fn ask(sim: Arc<Sim>) {
                 let now = sim.now();
                 sim.state().record.kept.extend(traces.iter().map(|&trace| (now, trace)));
             }
-            Err(KeepError::Ended) => return,
+            Err(KeepError::Ended | KeepError::Ending) => return,
             Err(error) => panic!("a request to keep traces is refused: {error}"),
         }
     }
@@ -60,9 +60,20 @@ fn note(sim: &Sim, output: &Output, page: &[u8]) {
             .last()
             .is_none_or(|it| (it.trace, it.window, it.section) != (trace, window, section))
         {
-            let is_sent = output.notes(id).is_none_or(|it| matches!(it.export, Export::Sent(_)));
+            let notes = output.notes(id).unwrap_or_default();
+            let is_sent = matches!(notes.export, Export::Sent(_));
+            let is_late = section.for_exporters(&notes).is_late();
             let (doubts, spans) = (output.doubts(id), Vec::new());
-            offered.push(Offered { trace, window, section, read_at, is_sent, doubts, spans });
+            offered.push(Offered {
+                trace,
+                window,
+                section,
+                is_late,
+                read_at,
+                is_sent,
+                doubts,
+                spans,
+            });
         }
         let span = usize::from_str_radix(fields[2], 16).expect("it is an ID") - 1;
         offered.last_mut().expect("it has begun").spans.push(span);

@@ -1,10 +1,12 @@
 //! Keeping traces on request, with a reach of 5 s, a hold of 30 s and a lookback of 60 s.
 
-use etg_sim::{Fault, Record, Role, Script, SdkSpan, stored_policies};
+use etg_core::Export;
+use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, seconds, stored_policies};
 use etg_store::Section::{self, *};
 
 use crate::sampled::{at, with_all_restarted};
 
+const KEEP_ALL: &str = "{name: all, type: always_sample}";
 const DROP_ALL: &str = "{name: no, type: drop, drop: {drop_sub_policy: [{type: always_sample}]}}";
 
 fn keeping() -> Script {
@@ -88,7 +90,7 @@ fn a_trace_whose_start_has_left_the_lookback_is_marked() {
 fn a_request_waits_in_the_store_while_no_cluster_can_plan() {
     let script = keeping().sdk_trace(&[at(25.0)]).sdk_trace(&[at(1.0)]);
     let script = (0..150).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
-    let assemblers = [0, 1].map(etg_sim::Host::Assembler);
+    let assemblers = [0, 1].map(Host::Assembler);
     let script =
         assemblers.into_iter().fold(script, |it, host| it.fault(20.0..120.0, Fault::Crash(host)));
     let mut sent = sent(&script.keep(30.0, [0, 1]).true_clocks().check());
@@ -103,6 +105,65 @@ fn a_request_just_before_the_end_of_the_streams_is_served() {
         let record = script.true_clocks().check();
         assert_eq!(sent(&record), [(0, Sampled, 1)], "{at_time}");
         assert_eq!(record.leaders.len(), 1, "{at_time}");
+    }
+}
+
+/// It seeks the last moment at which a request is confirmed. On a slow bucket, the last plan is then being written.
+#[test]
+fn a_request_that_races_with_the_last_plan_is_served_or_refused() {
+    let script = Script::receivers(1).lookback_seconds(60.0).bucket_takes(0.1).ends_at(30.0);
+    let script = script.sdk_trace(&[at(1.0)]).true_clocks();
+    let (mut confirmed, mut refused) = (29.0, 45.0);
+    while refused - confirmed > 0.01 {
+        let time = (confirmed + refused) / 2.0;
+        let record = script.clone().keep(time, [0]).check();
+        assert_eq!(sent(&record).len(), record.kept.len(), "{time}");
+        *if record.kept.is_empty() { &mut refused } else { &mut confirmed } = time;
+    }
+    assert!(29.0 < confirmed && refused < 45.0, "{confirmed} and {refused}");
+}
+
+/// Only a consumer's link names the first trace when the request comes.
+#[test]
+fn a_trace_that_is_only_linked_to_so_far_is_kept_once_it_begins() {
+    let message = SdkSpan::new(Role::Message).enters(0, 60.0);
+    let consumer = SdkSpan::new(Role::Consumer).enters(1, 10.0).linked_to(0, 0);
+    let script = keeping().sdk_trace(&[message]).sdk_trace(&[consumer]).keep(20.0, [0]);
+    assert_eq!(sent(&script.true_clocks().check()), [(0, Sampled, 1)]);
+}
+
+/// A write hangs while the trace is under way. Its newest entry is a consumer's link, long after the fault.
+#[test]
+fn a_fault_marks_a_kept_trace_although_its_last_entry_came_much_later() {
+    let message = SdkSpan::new(Role::Message).child_of(0).enters(0, 20.5);
+    let consumer = SdkSpan::new(Role::Consumer).enters(0, 120.0).linked_to(0, 1);
+    let script = Script::receivers(1).lookback_seconds(300.0).sdk_trace(&[at(19.0), message]);
+    let script = script.sdk_trace(&[consumer]).keep(140.0, [0]).ends_at(160.0).true_clocks();
+    let hanging = Fault::SegmentsSlow(vec![Host::Receiver(0)], seconds(7.0));
+    assert_eq!(marks(&script.fault(20.0..21.0, hanging).check()), ["receiver_outage"]);
+}
+
+/// The request for the last trace waits behind thousands, and its span is about to leave the lookback when it is made.
+#[test]
+fn the_lookback_stands_still_for_a_request_that_waits() {
+    let script = keeping().sdk_trace(&[at(10.0)]);
+    let script = (0..150).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+    let script = (0..9).fold(script, |it, n| it.keep(66.0, 1_000 + n * 5_000..6_000 + n * 5_000));
+    let record = script.keep(68.0, [0]).true_clocks().check();
+    assert_eq!(sent(&record), [(0, Sampled, 1)]);
+}
+
+/// Without a hold, the release has spans of blocks that are not owned yet. The request comes before those are.
+#[test]
+fn a_trace_is_resent_whole_just_after_its_release() {
+    for asked_at in [6.2, 6.7, 7.5, 9.0] {
+        let steps = (1..=44).step_by(2).map(|time| at(time.into()).child_of(0));
+        let spans = Vec::from_iter([at(1.0).failed()].into_iter().chain(steps));
+        let script = with_policy(DROP_ALL).hold_seconds(0.0).sdk_trace(&spans);
+        let script = (0..80).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+        let record = script.keep(asked_at, [0]).true_clocks().check();
+        let all: usize = sent(&record).iter().map(|it| it.2).sum();
+        assert_eq!(all, spans.len(), "{asked_at}");
     }
 }
 
@@ -144,6 +205,64 @@ fn an_error_trace_that_exporters_have_left_out_is_resent_once_with_its_late_span
         ];
         assert_eq!(all, expected.map(|it| (it.0, it.1.to_owned())), "{restart}");
         assert_eq!((record.counts.traces, record.counts.late_spans), (3, 2), "{restart}");
+    }
+}
+
+/// How many spans an exporter of both classes sends of each output of the `trace`.
+fn new_spans(record: &Record, trace: u128) -> Vec<(Section, usize)> {
+    let offers = record.offers.iter().flatten().filter(|it| it.id.value() == trace + 1);
+    let sent =
+        offers.filter(|it| it.section != Arriving && matches!(it.notes.export, Export::Sent(_)));
+    sent.map(|it| (it.section, it.spans.iter().filter(|it| !it.was_sampled).count())).collect()
+}
+
+/// It is exported as a sampled trace with a late record, fails, is dropped, and gets a further late span.
+#[test]
+fn a_resent_error_trace_leaves_out_what_its_sampled_trace_has_had() {
+    const DROP_ERRORS: &str = "{name: no, type: drop, drop: {drop_sub_policy: \
+        [{type: status_code, status_code: {status_codes: [ERROR]}}]}}";
+    let policies = stored_policies(&[KEEP_ALL, DROP_ERRORS]);
+    let later = [at(12.0), at(24.0).failed(), at(36.0)].map(|it| it.child_of(0));
+    let script = keeping().layout(|it| it.analysis.policies = Some(policies));
+    let script = script.sdk_trace(&[&[at(1.0)][..], &later].concat()).keep(50.0, [0]);
+    for restart in [33.0, 50.1, 50.6] {
+        let record = with_all_restarted(script.clone().true_clocks(), restart).check();
+        assert_eq!(
+            new_spans(&record, 0),
+            [(Sampled, 1), (SampledLate, 1), (Resent, 2)],
+            "{restart}"
+        );
+    }
+}
+
+/// The first trace has failed, and the second fails after the request. Their large late records use the limit up.
+#[test]
+fn late_records_that_the_limit_has_left_out_are_resent_once() {
+    let late = |time: f64, count| (0..count).map(move |_| at(time).child_of(0));
+    let spans = |root| {
+        Vec::from_iter(
+            [root]
+                .into_iter()
+                .chain(late(12.0, 4_000))
+                .chain(late(20.0, 4_000))
+                .chain(late(30.0, 2)),
+        )
+    };
+    let failing_later = [spans(at(1.0)), vec![at(70.0).child_of(0).failed()]].concat();
+    let script = with_policy(KEEP_ALL).layout(|it| it.analysis.export_limit = Some(10));
+    let script = script.sdk_trace(&spans(at(1.0).failed())).sdk_trace(&failing_later);
+    let script = script.keep(50.0, [0, 1]).keep(55.0, [0, 1]).true_clocks();
+    for restart in [40.0, 50.6] {
+        // The checkers know no limit that leaves late records out.
+        let record = etg_sim::run(&with_all_restarted(script.clone(), restart).scenario());
+        for (trace, section, count) in [(0, Resent, 8_003), (1, SampledResent, 8_004)] {
+            let sent = new_spans(&record, trace);
+            let is_resent = sent.iter().any(|it| it.0 == section);
+            assert!(
+                is_resent && sent.iter().map(|it| it.1).sum::<usize>() == count,
+                "{restart}: {sent:?}"
+            );
+        }
     }
 }
 

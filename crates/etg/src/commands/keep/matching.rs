@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
-use etg_core::{BlockEntry, KeepRequest};
+use etg_core::BlockEntry;
 use etg_lookback::{Keepable, Lookback, ReadSpan};
 use etg_policy::SpanCondition;
 use etg_span::{Format, TraceId};
@@ -18,7 +18,10 @@ use crate::flags::time::format_millis;
 /// Reading so many takes about a minute, in which the oldest may leave the lookback.
 const READ_SPANS_MAX: u64 = 200_000_000;
 
-/// Distinct IDs in the order in which they were found. It stops growing just beyond the limit of a request.
+/// Their IDs take about 100 MB, and a cluster takes minutes to keep them.
+const TRACES_MAX: usize = 1_000_000;
+
+/// Distinct IDs in the order in which they were found. It stops growing just beyond [`TRACES_MAX`].
 #[derive(Default)]
 struct Found {
     ids: Vec<TraceId>,
@@ -27,7 +30,7 @@ struct Found {
 
 impl Found {
     fn add(&mut self, id: TraceId) {
-        if self.ids.len() <= KeepRequest::TRACES_MAX && self.seen.insert(id) {
+        if self.ids.len() <= TRACES_MAX && self.seen.insert(id) {
             self.ids.push(id);
         }
     }
@@ -49,23 +52,22 @@ impl Found {
     }
 
     fn check_limit(&self) -> Result<()> {
-        const MAX: usize = KeepRequest::TRACES_MAX;
         ensure!(
-            self.ids.len() <= MAX,
-            "over {MAX} traces match, and one request keeps at most so many; give a narrower --where or a shorter --since"
+            self.ids.len() <= TRACES_MAX,
+            "over {TRACES_MAX} traces match, and at most so many are kept; give a narrower --where or a shorter --since"
         );
         Ok(())
     }
 }
 
 /// The traces of which a span has entered within the time `since` that meets the `condition`. The oldest come first, as they are the
-/// next to leave the lookback.
+/// next to leave the lookback. Also returns how long it takes from the start of the search until they may do so.
 pub async fn find(
     lookback: Arc<Lookback>,
     manifest: &Manifest,
     condition: SpanCondition,
     since: Duration,
-) -> Result<Vec<TraceId>> {
+) -> Result<(Vec<TraceId>, Duration)> {
     let keepable = Keepable::now(lookback.clone(), manifest).await?;
     let length = format_millis(keepable.length().as_millis() as u64);
     ensure!(since <= keepable.length(), "--since is longer than the store's lookback of {length}");
@@ -98,5 +100,19 @@ pub async fn find(
     }
     keepable.visit_unlisted(found.visitor(&condition, format)).await?;
     found.check_limit()?;
-    Ok(found.ids)
+    Ok((found.ids, keepable.length() - since))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_trace_beyond_the_limit_is_refused() {
+        let (mut found, id) = (Found::default(), |number| TraceId::new(number as u128, 32));
+        (1..=TRACES_MAX).chain([1]).for_each(|number| found.add(id(number)));
+        found.check_limit().unwrap();
+        found.add(id(TRACES_MAX + 1));
+        assert!(found.check_limit().unwrap_err().to_string().contains("over 1000000 traces match"));
+    }
 }

@@ -2,12 +2,13 @@
 //!
 //! The command never talks to a node, so it works the same whether or not a cluster is running.
 
+mod bulk;
 mod ids;
 mod matching;
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use etg_lookback::{Keepable, Lookback};
@@ -57,7 +58,8 @@ pub async fn run(args: Args) -> Result<()> {
 async fn keep_named(args: &Args) -> Result<()> {
     let ids = ids::read(&args.ids, std::io::stdin())?;
     let (store, manifest) = args.cluster.store.open().await?;
-    request(&store, &manifest, &ids).await?;
+    store.request_keeping(&manifest, &ids, getrandom::u64()?).await?;
+    confirm(&ids)?;
     let search = async {
         let keepable = Keepable::now(args.lookback(&store, &manifest).await?, &manifest).await?;
         anyhow::Ok((keepable.absent(&ids).await?, keepable.length()))
@@ -85,15 +87,20 @@ async fn keep_matching(args: &Args, since: Duration) -> Result<()> {
     let (store, manifest) = args.cluster.store.open().await?;
     store.check_can_keep(&manifest).await?;
     let lookback = args.lookback(&store, &manifest).await?;
-    let ids = matching::find(lookback, &manifest, condition, since).await?;
-    match ids.is_empty() {
-        true => terminal::print("no span of that time meets the condition, so nothing is kept\n"),
-        false => request(&store, &manifest, &ids).await,
+    let began = Instant::now();
+    let (ids, slack) = matching::find(lookback, &manifest, condition, since).await?;
+    if ids.is_empty() {
+        return terminal::print("no span of that time meets the condition, so nothing is kept\n");
     }
+    if bulk::request(&store, &manifest, &ids).await? && began.elapsed() > slack {
+        warn!(
+            "the cluster took so long that some traces may have left the lookback first; a shorter --since avoids that"
+        );
+    }
+    confirm(&ids)
 }
 
-async fn request(store: &Store, manifest: &Manifest, ids: &[TraceId]) -> Result<()> {
-    store.request_keeping(manifest, ids, getrandom::u64()?).await?;
+fn confirm(ids: &[TraceId]) -> Result<()> {
     let plural = if ids.len() == 1 { "" } else { "s" };
     terminal::print(&format!("the request for {} trace{plural} is stored\n", ids.len()))
 }

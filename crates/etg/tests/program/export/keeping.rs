@@ -135,10 +135,7 @@ fn what_a_policy_has_dropped_is_exported_on_request_and_stays_in_the_output_once
         ("--class error", &expected[..2]),
         (r#"--where name=="1""#, &expected),
     ] {
-        let again = Receiver::start(|_, _| Answer::Accept);
-        let to = format!("http://127.0.0.1:{}", again.port);
-        world.etg(&format!("export otlp --store store --to {to} {flags}")).succeeds();
-        assert_eq!(sizes(&again), expected, "{flags}");
+        assert_eq!(exported_with(&world, flags), expected, "{flags}");
     }
 }
 
@@ -162,6 +159,82 @@ fn the_limit_on_exports_leaves_no_kept_trace_out() {
         &backend,
         &Vec::from_iter((1..=600).map(|it| (it, if it > 300 { 3 } else { 2 }))),
     );
+}
+
+/// What a new export of the finished store sends with these `flags`.
+fn exported_with(world: &World, flags: &str) -> Vec<(u128, usize)> {
+    let backend = Receiver::start(|_, _| Answer::Accept);
+    let to = format!("http://127.0.0.1:{}", backend.port);
+    world.etg(&format!("export otlp --store store --to {to} {flags}")).succeeds();
+    sizes(&backend)
+}
+
+/// Both are exported as sampled traces, and dropped once they fail. The second is large.
+#[test]
+fn keeping_a_dropped_error_trace_repeats_no_span_of_its_sampled_trace() {
+    const POLICIES: &str = "policies: [{name: all, type: always_sample}, {name: no, type: drop, drop: \
+        {drop_sub_policy: [{type: status_code, status_code: {status_codes: [ERROR]}}]}}]";
+    let (world, (backend, to)) = (World::new(1), backend());
+    fs::write(world.path("policies.yaml"), POLICIES).unwrap();
+    let mut up = world.up_live(&format!("{IN_FILES} --policies policies.yaml {to}"));
+    let large = (10..40_008).map(|number| span(2, number, 1, SpanKind::Internal));
+    hold::send(&world, 0, &Vec::from_iter(large.chain(healthy(1)).chain(healthy(2))));
+    await_sizes(&mut up, &backend, &[(1, 2), (2, 40_000)]);
+    hold::send(&world, 0, &[1, 2].map(|it| hold::failed(span(it, 3, 1, SpanKind::Internal))));
+    up.runs_until("the errors", || cat(&world, "").0.len() == 2);
+    keep(&world, "1 2");
+    world.end_streams();
+    up.succeeds();
+    let whole = [(1, 3), (2, 40_001)];
+    assert_eq!(sizes(&backend), whole);
+    for flags in ["--class error", r#"--where name=="2""#, r#"--where name=="3""#] {
+        assert_eq!(exported_with(&world, flags), whole, "{flags}");
+    }
+}
+
+/// Trace 1 has failed, and 2 is sampled and fails in the end. The large late records use the limit up.
+#[test]
+fn keeping_an_exported_trace_brings_the_late_records_that_the_limit_has_left_out() {
+    let (world, (backend, to)) = (World::new(1), backend());
+    fs::write(world.path("policies.yaml"), "policies: [{name: all, type: always_sample}]").unwrap();
+    let mut up =
+        world.up_live(&format!("{IN_FILES} --policies policies.yaml --export-limit 20 {to}"));
+    hold::send(&world, 0, &[exception(1), span(2, 1, 0, SpanKind::Server)]);
+    await_sizes(&mut up, &backend, &[(1, 1), (2, 1)]);
+    let late_spans = || {
+        let records = cat(&world, "--class all --late").0;
+        records.iter().map(|it| it.split(',').count() as u64).sum::<u64>()
+    };
+    for numbers in [2..8_002, 8_002..16_002, 16_002..16_012] {
+        let steps = |trace| numbers.clone().map(move |it| span(trace, it, 1, SpanKind::Internal));
+        hold::send(&world, 0, &Vec::from_iter(steps(1).chain(steps(2))));
+        up.runs_until("the late records", || late_spans() == 2 * (numbers.end - 2));
+    }
+    keep(&world, "1 2");
+    await_sizes(&mut up, &backend, &[(1, 16_011), (2, 16_011)]);
+    keep(&world, "1 2");
+    hold::send(&world, 0, &[hold::failed(span(2, 20_000, 1, SpanKind::Internal))]);
+    world.end_streams();
+    up.succeeds();
+    let whole = [(1, 16_011), (2, 16_012)];
+    assert_eq!(sizes(&backend), whole);
+    assert_eq!(exported_with(&world, r#"--where name=="1""#), whole);
+}
+
+/// They are more than may wait in the store at once.
+#[test]
+fn a_condition_keeps_more_traces_than_one_request_has() {
+    const TRACES: u128 = 56_000;
+    let (world, (backend, to)) = (World::new(1), backend());
+    let mut up = world.up_live(&format!("{IN_FILES} {to}"));
+    let matching = (1..=TRACES).map(|it| span(it, 7, 0, SpanKind::Server));
+    hold::send(&world, 0, &Vec::from_iter(matching.chain(healthy(TRACES + 1))));
+    up.runs_until("the store", || world.path("store/manifest").exists());
+    let printed = keep(&world, r#"--streams streams --where name=="7" --since 10m"#);
+    assert_eq!(printed, format!("the request for {TRACES} traces is stored\n"));
+    world.end_streams();
+    up.succeeds();
+    assert!(sizes(&backend) == Vec::from_iter((1..=TRACES).map(|it| (it, 1))));
 }
 
 /// No cluster runs, so the requests pile up.
@@ -217,8 +290,6 @@ fn a_condition_keeps_the_whole_traces_that_have_had_such_a_span_lately() {
     let refusal = |arguments: &str| world.etg(&format!("keep --store store {arguments}")).fails();
     assert!(refusal(&format!("{WHERE} 21m")).contains("longer than the store's lookback of 20m"));
     assert!(refusal("--where name=7 --since 1m").contains("--where is not valid"));
-    hold::send(&world, 0, &Vec::from_iter((100..5_101).map(matching)));
-    assert!(refusal(&format!("{WHERE} 1m")).contains("over 5000 traces match"));
 }
 
 /// The streams end where the files do, so the error is output in what would be the last window.
