@@ -11,7 +11,6 @@
 //!
 //! Lists and plots show provisional traces like any others.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 
 use etg_core::Tenant;
@@ -100,13 +99,16 @@ impl Credence {
         relatives: &[(&[Bin], &[Course])],
         watched: Range<i64>,
     ) -> Self {
-        let mut together = BTreeMap::<i64, Bin>::new();
-        for bin in relatives.iter().flat_map(|it| it.0).chain(bins) {
-            together.entry(bin.start).or_insert(Bin { traces: 0, ..*bin }).traces += bin.traces;
-        }
         let surging = (!relatives.is_empty()).then(|| {
-            let found = incidents(&Vec::from_iter(together.into_values()), watched);
-            found.iter().map(|it| it.seconds()).collect()
+            let mut together =
+                Vec::from_iter(relatives.iter().flat_map(|it| it.0).chain(bins).copied());
+            // A stable sort merges the runs.
+            together.sort_by_key(|it| it.start);
+            together.dedup_by(|next, sum| {
+                sum.traces += if next.start == sum.start { next.traces } else { 0 };
+                next.start == sum.start
+            });
+            incidents(&together, watched).iter().map(|it| it.seconds()).collect()
         });
         let seconds = |course: &Course| {
             let Range { start, end } = course.incident().seconds();

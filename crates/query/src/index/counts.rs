@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use etg_diagnosis::Bin;
+use foldhash::HashMap;
 
 use super::schema::{COUNT_WIDTHS, NANOS_PER_SECOND, count_slot, in_nanos, slot_second};
 use super::snapshot::Snapshot;
@@ -16,6 +17,34 @@ use super::storage::table::keys;
 const COUNTS_AT_ONCE: i64 = 400_000;
 /// No trace fails at or after this second.
 const END_SECOND: i64 = i64::MAX / NANOS_PER_SECOND + 1;
+
+/// By the start of the slot, and then by the group. Tables have their counts in the order of the slots, so only one small map is
+/// in use at a time.
+type Counts = BTreeMap<i64, HashMap<i64, i64>>;
+
+/// The stretches, each with the width of its bins, that cover exactly these `seconds` with bins of up to `width_max`.
+pub(super) fn cover(width_max: i64, seconds: Range<i64>) -> Vec<(i64, Range<i64>)> {
+    let (mut left, mut stretches) = (seconds.start.max(0)..seconds.end.min(END_SECOND), Vec::new());
+    // Each width takes the margins that the next one cannot.
+    for (number, &width) in COUNT_WIDTHS.iter().enumerate() {
+        let wider = COUNT_WIDTHS.get(number + 1).filter(|&&it| it <= width_max);
+        let inner = wider.map(|it| (left.start + it - 1) / it * it..left.end / it * it);
+        let inner = inner.filter(|it| !it.is_empty()).unwrap_or(left.end..left.end);
+        stretches.extend([left.start..inner.start, inner.end..left.end].map(|it| (width, it)));
+        left = inner;
+    }
+    stretches.retain(|it| !it.1.is_empty());
+    stretches
+}
+
+/// Adds `changes`, which are each a slot, a group and a number of traces. Those of one slot should adjoin.
+fn add(counts: &mut Counts, changes: &[(i64, i64, i64)]) {
+    for of_slot in changes.chunk_by(|a, b| a.0 == b.0) {
+        let groups = counts.entry(of_slot[0].0).or_default();
+        groups.reserve(of_slot.len().saturating_sub(groups.len()));
+        of_slot.iter().for_each(|&(_, id, traces)| *groups.entry(id).or_default() += traces);
+    }
+}
 
 impl Snapshot {
     /// Visits the bins of this `width` of the groups that are wanted, in the order of their times.
@@ -30,21 +59,13 @@ impl Snapshot {
             [seconds.start, seconds.end].map(|it| it.clamp(0, END_SECOND + width) / width * width);
         let step = width * (COUNTS_AT_ONCE / (self.groups.len() as i64 + 1)).max(1);
         for start in (start..end).step_by(step as usize) {
-            for ((start, group), traces) in
-                self.counts(width, start..end.min(start + step), &is_wanted)?
-            {
-                if traces > 0 {
+            for (start, groups) in self.counts(width, start..end.min(start + step), &is_wanted)? {
+                for (group, traces) in groups.into_iter().filter(|it| it.1 > 0) {
                     visit(group, Bin { start, seconds: width, traces: traces as u64 });
                 }
             }
         }
         Ok(())
-    }
-
-    /// The bins of this `width` that `group` has within these `seconds`.
-    pub(super) fn bins_of(&self, group: i64, width: i64, seconds: Range<i64>) -> Result<Vec<Bin>> {
-        let mut bins = Vec::new();
-        self.for_each_bin(width, seconds, |it| it == group, |_, bin| bins.push(bin)).map(|()| bins)
     }
 
     /// The traces that the wanted groups have in exactly these `seconds`.
@@ -66,18 +87,8 @@ impl Snapshot {
         is_wanted: impl Fn(i64) -> bool + Sync,
         mut visit: impl FnMut(i64, Bin),
     ) -> Result<()> {
-        let mut left = seconds.start.max(0)..seconds.end.min(END_SECOND);
-        // Each width takes the margins that the next one cannot.
-        for (number, &width) in COUNT_WIDTHS.iter().enumerate() {
-            let wider = COUNT_WIDTHS.get(number + 1).filter(|&&it| it <= width_max);
-            let inner = wider.map(|it| (left.start + it - 1) / it * it..left.end / it * it);
-            let inner = inner.filter(|it| !it.is_empty()).unwrap_or(left.end..left.end);
-            for margin in [left.start..inner.start, inner.end..left.end] {
-                self.for_each_bin(width, margin, &is_wanted, &mut visit)?;
-            }
-            left = inner;
-        }
-        Ok(())
+        let mut stretches = cover(width_max, seconds).into_iter();
+        stretches.try_for_each(|(width, it)| self.for_each_bin(width, it, &is_wanted, &mut visit))
     }
 
     /// The first or the last of these `seconds` in which a trace has failed.
@@ -98,9 +109,8 @@ impl Snapshot {
                 true => (seconds.start.max(nearest + 1 - length)..nearest + 1, None),
                 false => (nearest..seconds.end.min(nearest + length), None),
             };
-            for ((second, _), _) in
-                self.counts(1, looked_at.clone(), |_| true)?.into_iter().filter(|it| it.1 > 0)
-            {
+            let counts = self.counts(1, looked_at.clone(), |_| true)?;
+            for (&second, _) in counts.iter().filter(|it| it.1.values().any(|&traces| traces > 0)) {
                 found = found.filter(|_| !is_last).or(Some(second));
             }
             if found.is_some() {
@@ -112,32 +122,28 @@ impl Snapshot {
         }
     }
 
-    /// By the start of the slot and the group. The bounds of `seconds` are those of slots.
+    /// The bounds of `seconds` are those of slots.
     fn counts(
         &self,
         width: i64,
         seconds: Range<i64>,
         is_wanted: impl Fn(i64) -> bool + Sync,
-    ) -> Result<BTreeMap<(i64, i64), i64>> {
+    ) -> Result<Counts> {
         let times = in_nanos(&seconds);
         let slots = keys(count_slot(width, seconds.start)..=count_slot(width, seconds.end - 1));
-        let counts = Mutex::new(BTreeMap::<_, i64>::new());
+        let counts = Mutex::new(Counts::new());
         let add_table = |segment: &Segment, tab, sign: i64| {
             let (mut cursor, mut found) = (segment.scan(tab, slots.clone()), Vec::new());
             while let Some((slot, id)) = cursor.advance()? {
                 if is_wanted(id as i64) {
-                    found.push(((slot_second(slot), id as i64), sign * cursor.decoded::<i64>()?));
+                    found.push((slot_second(slot), id as i64, sign * cursor.decoded::<i64>()?));
                 }
             }
-            let counts = &mut *counts.lock().unwrap();
-            found.into_iter().for_each(|(key, traces)| *counts.entry(key).or_default() += traces);
+            add(&mut counts.lock().unwrap(), &found);
             anyhow::Ok(())
         };
-        let uncount = |second: i64, id: i64| {
-            if is_wanted(id) {
-                *counts.lock().unwrap().entry((second / width * width, id)).or_default() -= 1;
-            }
-        };
+        let uncounted =
+            |second: i64, id: i64| is_wanted(id).then_some((second / width * width, id, -1));
         let has_rows = |it: &Segment| it.failed.first_in(&times).is_some();
         let has_removals = |it: &Segment| it.head.removed_times.first_in(&times).is_some();
         let segments =
@@ -150,21 +156,27 @@ impl Snapshot {
             if has_removals(segment) && segment.has_sums_of_removals(first_row) {
                 add_table(segment, Tab::RemovedCounts, -1)?;
             } else if has_removals(segment) {
+                let mut found = Vec::new();
                 for removal in segment.removals(first_row) {
                     let Some(it) = Some(removal?).filter(|it| times.contains(&it.failed)) else {
                         continue;
                     };
-                    it.groups().for_each(|id| uncount(it.failed / NANOS_PER_SECOND, id));
+                    found.extend(
+                        it.groups().filter_map(|id| uncounted(it.failed / NANOS_PER_SECOND, id)),
+                    );
                 }
+                found.sort_unstable_by_key(|it| it.0);
+                add(&mut counts.lock().unwrap(), &found);
             }
             Ok(())
         })?;
-        let expired = self.expired.iter().flat_map(|all| {
+        let mut counts = counts.into_inner().unwrap();
+        for all in &self.expired {
             let [start, end] =
                 [seconds.start, seconds.end].map(|bound| all.partition_point(|it| it.0 < bound));
-            all[start..end].iter().copied()
-        });
-        expired.for_each(|(second, id)| uncount(second, id));
-        Ok(counts.into_inner().unwrap())
+            let changes = all[start..end].iter().filter_map(|&(second, id)| uncounted(second, id));
+            add(&mut counts, &Vec::from_iter(changes));
+        }
+        Ok(counts)
     }
 }

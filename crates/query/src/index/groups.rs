@@ -94,6 +94,7 @@ impl Snapshot {
         shown.sort_by_key(|(_, it)| !it.is_chosen);
         shown.truncate(GROUPS_SHOWN);
         shown.sort_by_key(|(rank, _)| *rank);
+        survey.counts.expect(shown.iter().map(|it| it.1.id));
         Ok(Overview {
             period: frame.seconds(),
             start_second: frame.start_of(0),
@@ -146,13 +147,20 @@ impl Snapshot {
         Ok(own as f64 / all.max(1) as f64)
     }
 
-    /// The traces of an `incident` of `group` that failed within the `shown` seconds.
-    fn traces_shown(&self, group: i64, incident: Incident, shown: Range<i64>) -> Result<u64> {
+    /// The traces of an `incident` of `group` that failed within the period of the `survey`.
+    fn traces_shown(&self, survey: &Survey, group: i64, incident: Incident) -> Result<u64> {
+        let shown = survey.frame.seconds();
         let common = incident.start_second.max(shown.start)..incident.end_second.min(shown.end);
         if common == incident.seconds() {
             return Ok(incident.traces);
         }
-        self.traces_in(common.start..common.end.max(common.start), |id| id == group)
+        let bins = survey.counts.bins_within(
+            self,
+            group,
+            i64::MAX,
+            common.start..common.end.max(common.start),
+        )?;
+        Ok(bins.iter().map(|it| it.traces).sum())
     }
 
     fn listed(&self, survey: &Survey, it: &Surveyed) -> Result<Listed> {
@@ -164,6 +172,7 @@ impl Snapshot {
             };
             let Range { start, end } = frame.seconds();
             self.outer_second(
+                survey,
                 it.id,
                 start.max(frame.start_of(slot))..end.min(frame.start_of(slot + 1)),
                 is_last,
@@ -174,7 +183,12 @@ impl Snapshot {
         let (mut newest, shown) =
             (Default::default(), it.surge.map_or(last..last + 1, |it| it.seconds()));
         self.search(
-            &Search { group: Some(it.id), seconds: Some(shown), ..Search::default() },
+            &Search {
+                group: Some(it.id),
+                seconds: Some(shown),
+                needs_only_one: true,
+                ..Search::default()
+            },
             |trace| {
                 newest = (trace.message, trace.id);
                 Ok(ControlFlow::Break(()))
@@ -190,7 +204,7 @@ impl Snapshot {
         let share_of_errors =
             shared.map(|incident| self.share_of_errors(survey, it.id, incident)).transpose()?;
         let traces_in_period =
-            incident.map_or(Ok(0), |surge| self.traces_shown(it.id, surge, frame.seconds()))?;
+            incident.map_or(Ok(0), |surge| self.traces_shown(survey, it.id, surge))?;
         let surge = |incident: Incident| Surge {
             incident,
             traces_in_period,
@@ -216,15 +230,16 @@ impl Snapshot {
     }
 
     /// The first or the last second with a trace of `group`, within one `slot` that has one.
-    fn outer_second(&self, group: i64, mut slot: Range<i64>, is_last: bool) -> Result<i64> {
+    fn outer_second(
+        &self,
+        survey: &Survey,
+        group: i64,
+        mut slot: Range<i64>,
+        is_last: bool,
+    ) -> Result<i64> {
         while slot.end - slot.start > 1 {
-            let (mut bins, narrower) = (Vec::new(), slot.end - slot.start - 1);
-            self.for_each_bin_within(
-                narrower,
-                slot.clone(),
-                |it| it == group,
-                |_, bin| bins.push(bin),
-            )?;
+            let narrower = slot.end - slot.start - 1;
+            let bins = survey.counts.bins_within(self, group, narrower, slot.clone())?;
             let outer = bins.iter().max_by_key(|it| if is_last { it.start } else { -it.start });
             let Some(outer) = outer else { break };
             slot = outer.start..outer.start + outer.seconds;

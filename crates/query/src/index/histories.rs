@@ -200,7 +200,8 @@ impl Histories<'_> {
                 batches.push(Default::default());
             }
             let (bins, batch) = batches.last_mut().expect("one was added");
-            *bins += traces(group.0).min(GROUP_BINS);
+            let seconds = group.2.failed.end - group.2.failed.start;
+            *bins += traces(group.0).min(GROUP_BINS).min(seconds);
             batch.push(group);
         }
         for (clock, batches) in batches {

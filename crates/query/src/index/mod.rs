@@ -28,6 +28,7 @@ mod healthy;
 mod held;
 mod histories;
 mod late;
+mod listed_counts;
 mod load;
 mod moves;
 mod names;

@@ -100,8 +100,9 @@ impl Snapshot {
         let Some(calls) = survey.traffic.calls(&group.group, &counted).filter(|&it| it > 0) else {
             return Ok(None);
         };
-        let traces = self
-            .bins_of(group.id, width, start_second..end_second)?
+        let traces = survey
+            .counts
+            .bins(self, group.id, width, start_second..end_second)?
             .iter()
             .map(|it| it.traces)
             .sum();

@@ -51,6 +51,8 @@ pub struct Search {
     pub before: Option<Place>,
     /// The caller loads each trace that is found, so they are fetched ahead.
     pub loads_traces: bool,
+    /// The caller stops at the first trace, so no further ones are sought ahead. Those of a rare group lie far apart.
+    pub needs_only_one: bool,
 }
 
 /// Whether the criteria apply to a trace as a whole or to a single span.
@@ -210,8 +212,10 @@ impl Snapshot {
         let listed_from = search.before.map_or(i64::MAX, |it| it.failed);
         let times = in_nanos(&search.seconds.clone().unwrap_or(0..i64::MAX));
         let end = Place { failed: times.end, rank: 0 };
-        let (mut before, mut count) =
-            (search.before.map_or(end, |it| it.min(end)), FIRST_STEP_ROWS);
+        let (mut before, mut count) = (
+            search.before.map_or(end, |it| it.min(end)),
+            if search.needs_only_one { 1 } else { FIRST_STEP_ROWS },
+        );
         let (mut scan, mut at_once) = (Scan::new(self, self.filter(search, times.start)), 1);
         loop {
             let Found { rows, rest } = scan.step(before, count, deadline)?;

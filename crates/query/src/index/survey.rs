@@ -10,6 +10,7 @@ use etg_diagnosis::{Class, Course, Group, Incident, KnownIncidents, Standing, Tr
 use etg_trace::Pattern;
 use foldhash::HashMap;
 
+use super::listed_counts::ListedCounts;
 use super::period::{Frame, Period};
 use super::schema::NANOS_PER_SECOND;
 use super::snapshot::Snapshot;
@@ -90,6 +91,7 @@ pub struct Survey {
     /// The profiles of the slow traces, most urgent first.
     pub slow_profiles: Vec<Surveyed>,
     pub traffic: Arc<Traffic>,
+    pub(super) counts: ListedCounts,
 }
 
 impl Survey {
@@ -206,6 +208,7 @@ impl Snapshot {
             tenant: view.tenant.clone(),
             slow_profiles,
             traffic: view.traffic.clone(),
+            counts: ListedCounts::default(),
         }))
     }
 
@@ -219,7 +222,7 @@ impl Snapshot {
         self.for_each_bin_within(
             frame.width,
             frame.seconds(),
-            |_| true,
+            |id| self.groups.contains_key(&id),
             |group, bin| {
                 let slot = (bin.start / frame.width - frame.slots.start()) as usize;
                 let count = &mut by_group.entry(group).or_insert_with(none)[slot];
