@@ -215,7 +215,7 @@ file=log/src/floors.rs plant 16-sealed-log-takes-requests all_that_is_acknowledg
 
 file=etg/src/node/following.rs
 plant 16-store-ends-beside-a-receiver a_store_is_not_ended_beside \
-    'live_receivers(&log, |_| true)' 'live_receivers(&log, |_| false)'
+    'live_receivers(&log, |_| true).await?.is_empty()' 'true'
 
 file=export/src/otlp/mod.rs
 plant 17-any-exporter-takes-the-checkpoint an_export_with_another_token \
@@ -484,9 +484,9 @@ plant 44-old-tables-are-kept whose_postings_were_saved \
 plant 44-trimmed-log-passes set_aside_only_with_yes \
     'self.what_streams_lack(tail.start).await?' 'None'
 plant 44-lost-segment-passes segment_is_lost_in_the_middle_of_the_log \
-    'lost.filter(|it| it.end > from.offset)' 'lost.filter(|_| false)'
-plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
-    'assemblers::check_stopped(&self.store, &self.args.store.location, self.args.assume_stopped)' 'std::future::ready(Ok(()))'
+    'it.end > from.offset' 'false'
+file=etg/src/commands/accept_gap/assemblers.rs plant 44-running-assembler-passes 'not_listed_again_beside_an_assembler beside_an_assembler_that_uses_tls' \
+    '!is_running' 'true'
 plant 44-old-stand-ins-are-kept stand_ins_that_a_rewind_makes_needed \
     'self.store.delete_stand_ins_needed_by(&oldest).await?' '()'
 plant 44-freed-start-is-read 'a_file_whose_start_was_freed first_whole_record' \
