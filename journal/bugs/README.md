@@ -625,7 +625,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md).
 | FE2 | [With a reach in time, the copy of a rotated file is read again](fe2-copy-of-a-rotated-file.md) | fixed |
 | FE3, FE4 | [A steady sender is not awaited if its receiver restarts as it is cut off](fe3-steady-sender-does-not-reconnect.md) | fixed |
 | FE5 | [After all nodes were cut off, whole traces are marked for 100 s](fe5-silence-is-dated-too-early.md) | fixed |
-| FE6 | [The store's version rises while older processes are still needed](fe6-version-rises-too-soon.md) | open |
+| FE6 | [The store's version rises while older processes are still needed](fe6-version-rises-too-soon.md) | partly fixed |
 | FE7 | [With a reach in lines, a file under an unusual name brings old files back](fe7-old-rotations-are-appended.md) | fixed |
 | FE8 | [A follow-up is learned from too few traces, and holds whole ones](fe8-follow-up-learned-by-chance.md) | partly fixed |
 | FE14 | [Traces await follow-ups that no wait would have gained](fe14-follow-ups-that-no-wait-would-gain.md) | partly fixed |
