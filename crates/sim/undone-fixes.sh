@@ -998,3 +998,6 @@ file=export/src/otlp/request.rs plant tenants-share-a-request each_request_has_t
     'by_tenant.then(|| part.0.tenant())' 'None'
 file=export/src/otlp/progress.rs plant lost-pieces-are-not-mended 'a_trace_becomes_whole_if_a_piece a_trace_is_sent_whole_if_retention' \
     'Some(Mending::after_loss(self.mending, windows))' 'None'
+suite=etg_query
+file=query/src/index/storage/merge.rs plant expired-rows-are-uncounted-twice a_row_that_has_expired_and_is_then_removed \
+    'keeps_all_rows || it.row < first_row' 'it.row < first_row'

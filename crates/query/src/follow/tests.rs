@@ -338,6 +338,20 @@ fn it_answers_as_the_model_does_through_restarts_retention_and_a_takeover() {
     follows_through_restarts_retention_and_a_takeover(Store::in_memory(), 0);
 }
 
+/// The first segment is still in memory when some of its snapshots expire. Later ones replace those, and all are saved together.
+#[test]
+fn a_row_that_has_expired_and_is_then_removed_leaves_the_counts_once() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut model = Model::new(Store::in_memory());
+    model.write_windows(8);
+    model.serve(folder.path(), |model, app| {
+        model.expire_below(2);
+        model.write_windows(8);
+        model.check(app);
+        app.source().unwrap().index.save().unwrap();
+    });
+}
+
 #[test]
 fn so_it_does_in_a_bucket() {
     follows_through_restarts_retention_and_a_takeover(Store::in_memory().billed(), 0);

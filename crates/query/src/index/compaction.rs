@@ -37,6 +37,8 @@ struct Job {
     inputs: Vec<Arc<Segment>>,
     is_finished: bool,
     is_saved: bool,
+    /// Its first input has begun to expire. Expired rows are subtracted from the counts, so it must not remove them from those too.
+    keeps_all_rows: bool,
 }
 
 fn bytes_of(segments: &[Arc<Segment>]) -> u64 {
@@ -65,6 +67,7 @@ impl State {
             inputs: inputs.into(),
             is_finished,
             is_saved,
+            keeps_all_rows: !self.is_mergeable(&inputs[0]),
         };
         let is_due = saves_all || self.memory_bytes() > limits.cache_bytes / 4;
         // One that has begun to expire is saved too, as no segment behind it could be shared otherwise.
@@ -137,8 +140,7 @@ impl Index {
         job.inputs.iter().for_each(|it| _ = state.merging.remove(&it.number));
         let merged = Arc::new(merged?);
         let first = state.snapshot.segments.iter().position(|it| Arc::ptr_eq(it, &job.inputs[0]));
-        let is_first_saving = job.is_saved && job.inputs[0].is_in_memory();
-        let is_wanted = is_first_saving || state.is_mergeable(&job.inputs[0]);
+        let is_wanted = job.keeps_all_rows || state.is_mergeable(&job.inputs[0]);
         let unneeded = match first.filter(|_| is_wanted) {
             Some(first) => {
                 let segments = &mut Arc::make_mut(&mut state.snapshot).segments;
@@ -164,18 +166,21 @@ impl Index {
         self.sampled.as_ref().map_or(Ok(()), |it| it.save())
     }
 
-    fn merged(&self, Job { inputs, is_finished, is_saved }: &Job) -> Result<Segment> {
+    fn merged(
+        &self,
+        Job { inputs, is_finished, is_saved, keeps_all_rows }: &Job,
+    ) -> Result<Segment> {
         let link = link_of(inputs, *is_finished);
         let (head, bytes, body) = if *is_saved {
             let write = |file: &_| {
                 let mut out = BufWriter::with_capacity(256 << 10, file);
-                merge(inputs, link, TableWriter::new(&mut out, true))
+                merge(inputs, link, *keeps_all_rows, TableWriter::new(&mut out, true))
             };
             let (file, head) = self.folder.write(link, bytes_of(inputs), write)?;
             (head, file.metadata()?.len(), Body::File(file.into()))
         } else {
             let mut bytes = Vec::new();
-            let head = merge(inputs, link, TableWriter::new(&mut bytes, false))?;
+            let head = merge(inputs, link, *keeps_all_rows, TableWriter::new(&mut bytes, false))?;
             (head, bytes.len() as u64, Body::Memory(bytes.into()))
         };
         let mut segment = Segment::new(&self.snapshot().backend, head, body, bytes);

@@ -25,17 +25,20 @@ pub fn link_of(inputs: &[Arc<Segment>], is_finished: bool) -> Link {
     Link { to: inputs[inputs.len() - 1].head.link.to, is_finished, ..inputs[0].head.link }
 }
 
-/// Writes the merged segment. A removal is carried out if its row is among the inputs, and else passed on.
+/// Writes the merged segment. A removal is carried out if its row is among the inputs, unless the merge `keeps_all_rows`.
+/// Any other is passed on.
 pub fn merge(
     inputs: &[Arc<Segment>],
     link: Link,
+    keeps_all_rows: bool,
     writer: TableWriter<&mut dyn Write>,
 ) -> Result<Head> {
     let heads = || inputs.iter().map(|it| &it.head);
     let Head { first_row, first_window, .. } = inputs[0].head;
     let mut removals = inputs.iter().flat_map(|it| it.removals(0)).collect::<Result<Vec<_>>>()?;
     removals.sort_unstable();
-    let (passed_on, within) = removals.split_at(removals.partition_point(|it| it.row < first_row));
+    let (passed_on, within) =
+        removals.split_at(removals.partition_point(|it| keeps_all_rows || it.row < first_row));
     let mut head = Head {
         link,
         first_row,
