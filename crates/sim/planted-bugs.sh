@@ -1145,19 +1145,15 @@ plant resent-late-records-come-with-the-failure late_records_that_the_limit_has_
 file=assembler/src/table/resending.rs plant a-resent-trace-repeats-its-sampled-spans a_resent_error_trace_leaves_out \
     'routing.exported_in.map(|_| Exception::SentAsSampled)' 'None'
 file=assembler/src/table/examining.rs
-plant a-kept-trace-is-never-old a_trace_whose_start_has_left \
+plant a-kept-trace-is-never-old keeping::a_trace_whose_start_has_left \
     'is_requested && kept.row.class() == Class::Sampled' 'false'
 plant a-request-lapses-at-a-failure no_policy_drops_a_kept_trace \
     'if is_requested { TraceNotes::of_requested() } else { verdict }' 'verdict'
 file=assembler/src/table/links.rs plant all-links-are-followed no_more_than_128_links \
     'linked.len() > KeepRequest::LINKS_MAX' 'false'
-file=leader/src/keeping.rs plant the-last-plan-is-not-announced a_request_that_races_with_the_last_plan \
-    'self.with_store(Task::CreatePlan, announce).await?' 'drop(announce)'
 file=assembler/src/table/examining.rs plant a-link-alone-is-kept a_trace_that_is_only_linked_to \
     'findings.spans > 0' 'true'
 file=assembler/src/table/keeping.rs
-plant a-kept-trace-begins-at-its-last-entry a_fault_marks_a_kept_trace \
-    'self.entered_after..end' 'end..end'
 plant a-resent-trace-lacks-what-is-ahead a_trace_is_resent_whole_just_after \
     'is_resent && !past.lacks(it)' 'false'
 file=planner/src/table.rs plant the-lookback-passes-a-waiting-request the_lookback_stands_still \

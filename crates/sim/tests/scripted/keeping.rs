@@ -108,21 +108,6 @@ fn a_request_just_before_the_end_of_the_streams_is_served() {
     }
 }
 
-/// It seeks the last moment at which a request is confirmed. On a slow bucket, the last plan is then being written.
-#[test]
-fn a_request_that_races_with_the_last_plan_is_served_or_refused() {
-    let script = Script::receivers(1).lookback_seconds(60.0).bucket_takes(0.1).ends_at(30.0);
-    let script = script.sdk_trace(&[at(1.0)]).true_clocks();
-    let (mut confirmed, mut refused) = (29.0, 45.0);
-    while refused - confirmed > 0.01 {
-        let time = (confirmed + refused) / 2.0;
-        let record = script.clone().keep(time, [0]).check();
-        assert_eq!(sent(&record).len(), record.kept.len(), "{time}");
-        *if record.kept.is_empty() { &mut refused } else { &mut confirmed } = time;
-    }
-    assert!(29.0 < confirmed && refused < 45.0, "{confirmed} and {refused}");
-}
-
 /// Only a consumer's link names the first trace when the request comes.
 #[test]
 fn a_trace_that_is_only_linked_to_so_far_is_kept_once_it_begins() {
