@@ -17,6 +17,8 @@ The machine had 32 cores and a load average of 75 to 155. So a long wait counts 
 | FE18 | On a bucket of 100 ms with nodes of 64MiB, the cluster falls further behind with each single fault, and traces waited 66, 105 and 69 s | `time-slow-bucket` | 8.8 and 9.2 s |
 | FE19 | With retention, a new page's groups count fewer traces than the store has: 253 for 257, and 306 for 308 | `page-retention` | Held |
 
+FE11 and FE12 [are fixed](keeping-by-id.md#two-races). So is FE19: saving a segment that had begun to expire carried out the removals of expired rows, which the counts then lost twice.
+
 FE18's plans show that indexing lags, from a collector's restart on. FE11 to FE13 came from reading the code, and each passes without its trigger. `etg show` named FE14's cause in `time-split`. Elsewhere that cause is inferred from waits that are just a hold long.
 
 **Wrong guesses.** One copy of an old request does not set off FE17, and its trigger was not isolated. The check's senders name no SDK, and send copies through each other's connections, which real ones do not. So the rule may work as documented, and the check be at fault.

@@ -70,4 +70,5 @@ These are single runs of a development build on a folder, at 20,000 spans a seco
 
 `--where` with `--since 2m` took 4.1 s.
 A run at 100,000 spans a second says nothing about promptness: the machine was so overloaded that error traces waited over 30 s before any request, and 93 s in the end. All 2,001 traces were output once and without marks.
-Nothing was measured on a bucket under load, nor the CPU time without requests.
+Nothing was measured on a bucket under load.
+Without any request, functions of keeping, links and early pieces had 5 of 22,512 samples in a profile of all nodes, at 40,000 spans a second with 15% failing. That misses what the compiler has inlined.

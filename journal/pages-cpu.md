@@ -45,6 +45,23 @@ Both were found by arithmetic, and neither was seen in a run.
 | Terms for blocks of rows | The index would no longer answer exactly |
 | Snapshots without terms | Held traces could not be searched |
 
+## The list of groups
+
+While `page_limit.py` played an incident, `/api/etg/groups` took 11 to 21 s, and up to 32 s in a later run at a load of 100. The index of that run was kept: 653,000 traces of 124 s, in 3,696 groups and 18 segments. An idle server took 4 to 5 s of CPU for one list, so the rest was the wait for a core.
+
+The guess had been that each listed group reads all counts again. That happens only with span metrics or a longer period. Two thirds of the time went into the survey, which adds up about a million counts of single seconds, in five passes through one large B-tree.
+
+| Change | Why |
+|---|---|
+| Counts are added in one small hash map for each slot | Tables have them in the order of the slots, so that map stays in the cache |
+| A group's bins are estimated by its seconds too | All groups then fit one batch, which saves three passes |
+| The search for a group's example stops at one trace | It sought 128, which for a rare group lie in all segments |
+| The listed groups share the slots that one of them has read | For those longer periods. It was not measured |
+
+In three alternating runs of a development build, each with three requests, a list took 4.6 to 5.5 s of CPU before and 2.6 to 3.1 s after. The wall time fell from 1.7 to 2.7 s to 0.9 to 1.6 s, and the replies were identical. The changes were not measured singly, nor while the page follows an incident.
+
+**What is left.** Over half is the search for the 100 examples. Held traces make the times of many zones overlap, and each such zone has its briefs and removals read. The survey is a quarter. Reading its counts once would take about 30 ms, but only a list that is kept up to date between requests could come near that.
+
 ## What is open
 
 - **The aim was not shown to be met.** The only live run had 250,000 spans/s on a starved machine, under a profiler, and the page took 3.8 floors. About 45% of that was answering the benchmark's own look-ups, which does not grow with the rate.
@@ -52,5 +69,4 @@ Both were found by arithmetic, and neither was seen in a run.
   The page took 1.2 to 2 cores and peaked at 304 MB. A window's trace was listed at most 3.1 s after it was written. The slowest look-up took 0.11 s, and the slowest search 0.53 s.
   By the table above, 1.8M spans a second need about 17 cores as loaded as those. A budget of 512 MB allows 16 threads that index, and 8 that merge.
 - The profile is flat. Merging has 18%, building a trace's row 15%, sorting and writing a chunk 9%, and resources 7%.
-- The list of groups reads all groups' counts again for each group. It took 0.6 s on the store above, as before. In that run it grew from 1 s to 11 s, and to 21 s in one at twice the load. How much of that was waiting for a core is not known.
 - The writer is one thread, and takes 3% of the CPU. So one process ends at about 30 cores.

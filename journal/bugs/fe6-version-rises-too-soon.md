@@ -31,6 +31,6 @@ Each scenario then ran once from 436a3c48, on an overloaded machine, with the se
 | `upgrade-swap` | R75 and R76 held. 19 traces waited for the hold after the swap, as in [FE8](fe8-follow-up-learned-by-chance.md) |
 | `upgrade-mixed-chaos` | R18, R22, R75 and R76 held. After a cut of all nodes for 30 s and a receiver's kill, the wait for senders was up to 20 s longer than R15 allows, and 9 s longer than R10. That was not traced |
 
-No finding is excused for this bug any more.
+With the seed 576182437, which had shown R18 and R22, `upgrade-mixed-chaos` gave the same result. No finding is excused for this bug any more. But those scenarios replace the page last, so they no longer reach the case of the receiver that is down.
 
 **Tests.** `the_version_does_not_rise_beside_an_older_page`, and those scenarios of `lab/checks/receivers/run`, with `PREVIOUS_ETG` set.
