@@ -1061,11 +1061,11 @@ file=assembler/src/table/held.rs plant copies-are-not-carried-over has_become_to
 
 file=planner/src/senders.rs
 plant no-sender-is-steady 'cut_off_before_its_first_span also_waits_through_a_change beyond_the_lease a_silent_sender_costs_one_wait' \
-    'ids.iter().any(|it| self.was_steady(it, since))' 'false'
+    'ids.iter().any(|it| self.was_steady(it, time))' 'false'
 plant only-connections-are-steady has_just_moved_to_another_receiver \
-    'ids.iter().any(|it| self.was_steady(it, since))' 'self.was_steady(&ids[0], since)'
+    'ids.iter().any(|it| self.was_steady(it, time))' 'self.was_steady(&ids[0], time)'
 plant every-sender-is-steady falls_idle_or_was_never_steady \
-    'ids.iter().any(|it| self.was_steady(it, since))' 'true'
+    'ids.iter().any(|it| self.was_steady(it, time))' 'true'
 file=receive/src/progress/mod.rs plant one-late-request-proves-nothing from_its_first_late_request_on \
     'are_all_late || is_last_late' 'are_all_late'
 file=senders/src/model.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
