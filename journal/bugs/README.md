@@ -2,7 +2,7 @@
 
 One entry for each bug of commit bfd119b, and for each that was found since: how it showed, what caused it, how it was fixed, what that cost, and which test shows it.
 Numbers 1 to 77 are in order of harm: lost data, partial or doubled traces, stalls and security, false statements, and waits. Higher numbers are in the order of their finding. IDs with letters are those of [the checks](../../lab/checks/README.md).
-Those that are not fixed are the [known issues](../../docs/known-issues.md).
+Those that are not fixed are the [known issues](../../docs/known-issues.md), and [open.md](open.md) has the conditions and the test of each.
 
 | | Bug | Status |
 |---|---|---|
