@@ -1,6 +1,6 @@
 # 901. A record of over 16 MiB loses its spans
 
-**Status:** fixed, except for a record of over a million spans or 300,000 errors under a reach in lines
+**Status:** fixed
 
 **How it showed.** A Collector's full batch of 8,192 spans with 2 kB each is one record of 17 MB. Since [504](504-skipped-record-marks-nothing.md) it marked the traces near it. But its spans were in no output, and a trace whose only error was there was missing.
 
@@ -30,12 +30,18 @@ A long record may now have a million spans, and a new block 300,000 errors. Inde
 **Beyond those limits.** With a reach in time, positions bear on nothing but the order of ties. So there a record now makes a block for each 100,000 spans or so, and a cursor says how many of its pieces were read.
 Each block finds the pieces anew, which takes one scan of the record. A record of under 16 MiB with over 300,000 tiny spans was skipped too, and now takes the way of the long ones.
 
-| Option under a reach in lines | Why not, on paper |
+**Under a reach in lines** such a record was at first still skipped. Its further positions shift its stream against the others for good, which would give partial traces without a mark.
+But that shift is known exactly. Plans now count each stream's surplus of positions, and the planner lengthens the reach by the greatest (`Distance::in_positions`).
+No window has to read back further than the last did, since a new surplus lies over a reach beyond all that is owned.
+
+| Option | Why not, on paper |
 |---|---|
-| Divide it all the same | The stream's later positions shift for good. A producer that uses its whole reach then gets partial traces without a mark, which is worse than a loss that is named |
+| Halt with a message | Nothing but a new store would end the halt |
 | Mark all later traces, as after a gap | One batch would mark the store for life |
 | Let several blocks share a position | Plans, the window rule and slices all take a position to lie in one block |
 
-**Not covered.** Under a reach in lines such a record is still skipped, named in the status, and marks the traces near it. So is any of over 1 GiB. `with_a_reach_in_lines_a_record_may_have_over_a_million_spans` is expected to fail.
+**Cost.** Each such record lengthens the reach for good, by a line for each 100,000 spans. A stream that has nothing else should have a reach in time.
 
-**Tests.** `program`: `otlp::a_record_of_over_16_mib_loses_no_span_and_takes_one_position` and the one after it, and `kafka::reading::a_record_of_over_16_mib_that_has_many_spans_loses_none`, `giant_spans`, `kafka::reading::a_long_line_is_read_between_others_of_its_record`, `shorten` in `etg-otlp`, and the check 901.
+**Not covered.** A record of over 1 GiB is skipped, named in the status, and marks the traces near it.
+
+**Tests.** The planner's `a_reach_in_lines_allows_for_records_that_take_several_positions`. `program`: `otlp::a_record_of_over_16_mib_loses_no_span_and_takes_one_position` and the one after it, and `kafka::reading::a_record_of_over_16_mib_that_has_many_spans_loses_none`, `giant_spans`, `kafka::reading::a_long_line_is_read_between_others_of_its_record`, `shorten` in `etg-otlp`, and the check 901.

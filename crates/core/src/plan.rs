@@ -101,6 +101,9 @@ pub struct StreamPlan {
     pub indexed: Cursor,
     /// What the stream holds up to `indexed`.
     pub totals: Counts,
+    /// How many more positions than records it has up to there, as some records have [made several blocks](Framing::InsideDividedRecord).
+    #[serde(default, skip_serializing_if = "crate::notes::is_zero")]
+    pub surplus_positions: u64,
     /// With a reach in lines: positions that earlier windows have taken for absent, as the stream had ended before them and
     /// was opened again only later. It is set until all are owned, and only from version 14 on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -290,6 +293,12 @@ impl Plan {
             Some(_) => Shard::new(id.key(secret).shard(self.shards), self.shards),
             None => self.shard_of(id.fingerprint()),
         }
+    }
+
+    /// The reach in lines, if there is one, [in positions](crate::Distance::in_positions).
+    pub fn reach_in_positions(&self) -> Option<u64> {
+        let surpluses = self.streams.iter().map(|it| it.surplus_positions);
+        self.settings.bounds.reach.in_positions(surpluses).lines
     }
 
     /// Whether a planner could have made this plan. A checksum shows only that a plan is what

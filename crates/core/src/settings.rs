@@ -30,6 +30,16 @@ impl Distance {
         Self { lines: None, millis: Some(millis) }
     }
 
+    /// The same distance in streams that have these [`surpluses`](crate::StreamPlan::surplus_positions).
+    ///
+    /// A record that makes 12 blocks takes 12 positions, which puts the rest of its stream 11 ahead of the others. Spans that are
+    /// 100 lines apart can then be 111 positions apart. What is not indexed yet needs no allowance: it lies over a reach beyond
+    /// every span that a window has owned, and a later surplus only moves it further.
+    pub fn in_positions(self, surpluses: impl Iterator<Item = u64>) -> Self {
+        let lines = self.lines.map(|it| it.saturating_add(surpluses.max().unwrap_or(0)));
+        Self { lines, ..self }
+    }
+
     /// The larger of the two in each measure.
     pub fn max(self, other: Self) -> Self {
         Self { lines: self.lines.max(other.lines), millis: self.millis.max(other.millis) }

@@ -82,6 +82,7 @@ impl<'a> Windows<'a> {
     ) -> Result<StoredPlan> {
         let streams = handover.cursors.iter().map(|&(position, indexed)| StreamPlan {
             reopened: None,
+            surplus_positions: 0,
             reopens_as: None,
             copy_lag_millis: None,
             copy_deliveries_millis: None,

@@ -98,6 +98,8 @@ pub struct History {
     pub cursor: Cursor,
     /// What it holds up to there.
     pub totals: Counts,
+    /// See [`StreamPlan::surplus_positions`].
+    pub surplus_positions: u64,
     /// Where the next window's owned range starts.
     pub owned_until: Position,
     /// The last window's read range.
@@ -115,6 +117,7 @@ impl History {
             summaries: VecDeque::new(),
             cursor: last.indexed,
             totals: last.totals,
+            surplus_positions: last.surplus_positions,
             owned_until: last.owned.end,
             read: last.read.clone(),
             reopened: last.reopened.clone(),

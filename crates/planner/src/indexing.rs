@@ -44,7 +44,7 @@ impl Planner {
             return None;
         }
         // With a reach in lines alone, nothing is gained by reading on while another stream lags.
-        let stop = self.setup.settings.bounds.lines_alone().map(|reach| {
+        let stop = self.setup.settings.bounds.lines_alone().and(self.reach().lines).map(|reach| {
             let start = self.histories.iter().map(|history| history.owned_until).max();
             start.unwrap_or_default() + self.window_lines(reach) + reach
         });
@@ -217,6 +217,7 @@ impl Planner {
         }
         history.cursor = block.end;
         history.totals += block.counts;
+        history.surplus_positions += u64::from(block.end.pieces_read() > 0);
         self.reopen_unless_final(block.stream);
     }
 }

@@ -223,8 +223,8 @@ impl Planner {
         if self.stored.as_ref().is_some_and(|plan| plan.reads_from > self.revision.time) {
             self.revision.removed_rules.clear();
         }
-        let (windows, reach) = (self.windows(), self.setup.settings.bounds.reach.lines);
-        if let Some((changed_at, reach)) = self.revision.position.zip(reach)
+        let windows = self.windows();
+        if let Some((changed_at, reach)) = self.revision.position.zip(windows.reach.lines)
             && changed_at + reach <= windows.lowest_unowned(&windows.start())
         {
             self.setup.settings.bounds = self.requested.bounds;

@@ -71,7 +71,7 @@ impl Planner {
         };
         let decided_until =
             plan.streams.iter().map(|it| it.owned.end).fold(plan.early.end, Ord::max);
-        let reach = plan.settings.bounds.reach.lines.filter(|_| decided_until > Position(0));
+        let reach = plan.reach_in_positions().filter(|_| decided_until > Position(0));
         reach.map_or(Position(0), |reach| plan.early_read_end.max(decided_until + reach))
     }
 }

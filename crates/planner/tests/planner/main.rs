@@ -14,7 +14,10 @@ use etg_stream::{Cursor, StreamId};
 use proptest::prelude::*;
 
 use self::model::{Move, Span, World};
-use self::worlds::{HEALTHY_TRACE, count_of_200, in_time, worlds_in_lines, worlds_in_time};
+use self::worlds::{
+    HEALTHY_TRACE, count_of_200, in_time, worlds_in_lines, worlds_in_time,
+    worlds_with_divided_records,
+};
 
 const REACH_MILLIS: u64 = 60;
 const LOOKBACK_MILLIS: u64 = 200;
@@ -29,6 +32,13 @@ proptest! {
     #[test]
     fn a_reach_in_lines_outputs_each_error_trace_once_and_whole(
         (reach, world) in (0..5u64).prop_flat_map(|reach| (Just(reach), worlds_in_lines(reach))),
+    ) {
+        prop_assert_eq!(world.output(&world.plans(Bounds::lines(reach))).0, world.failing_traces());
+    }
+
+    #[test]
+    fn a_reach_in_lines_allows_for_records_that_take_several_positions(
+        (reach, world) in (0..5u64).prop_flat_map(|it| (Just(it), worlds_with_divided_records(it))),
     ) {
         prop_assert_eq!(world.output(&world.plans(Bounds::lines(reach))).0, world.failing_traces());
     }
@@ -105,6 +115,7 @@ fn the_clock_gains_no_time_when_the_planner_is_replaced() {
         adds_streams: true,
         intervals_per_stream: 1,
         block_lines: 1,
+        surplus: Default::default(),
         moves: [&first[..], &second, &third].concat(),
         requests: Vec::new(),
     };
@@ -122,6 +133,7 @@ fn a_chain_of_errors_makes_one_trace_and_silence_then_releases_the_stream() {
         adds_streams: false,
         intervals_per_stream: 1,
         block_lines: 1,
+        surplus: Default::default(),
         moves: Vec::new(),
         requests: Vec::new(),
     };
@@ -160,6 +172,7 @@ fn a_plan_owns_nothing_until_every_stream_has_passed_the_reach() {
             adds_streams: false,
             intervals_per_stream: 1,
             block_lines: 100,
+            surplus: Default::default(),
             requests: Vec::new(),
             moves: Vec::new(),
         };

@@ -77,6 +77,8 @@ pub struct World {
     pub adds_streams: bool,
     pub intervals_per_stream: usize,
     pub block_lines: u64,
+    /// The lines that are pieces of a divided record, other than its last.
+    pub surplus: BTreeSet<Place>,
     pub moves: Vec<Move>,
     /// Revisions 1 and up of the settings, in order.
     pub requests: Vec<Request>,
@@ -197,6 +199,8 @@ impl World {
     fn index(&self, request: IndexRequest, rules: &Rules) -> IndexOutcome {
         let etg_stream::Interval { stream, from, until } = request.interval;
         let end = until.offset.min(from.offset + self.block_lines);
+        let piece = (from.offset..end).find(|&it| self.surplus.contains(&(stream.index(), it)));
+        let end = piece.map_or(end, |it| it + 1);
         let mut index = BlockIndex::new(Format::Lines, Secret::NONE, Framing::LineStart);
         for Span { trace, is_error, is_suspect, .. } in
             &self.streams[stream.index()][from.offset as usize..end as usize]
@@ -207,8 +211,11 @@ impl World {
                 rules,
             );
         }
-        let framing =
-            if end == until.offset && until.is_final { Framing::Ended } else { Framing::LineStart };
+        let framing = match piece {
+            Some(_) => Framing::InsideDividedRecord { pieces_read: 1 },
+            None if end == until.offset && until.is_final => Framing::Ended,
+            None => Framing::LineStart,
+        };
         let (counts, digest, (errors, malformed)) =
             (index.counts(), index.digest(), index.finish());
         let block = Block {

@@ -1,6 +1,6 @@
 //! Random worlds for the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{Bounds, Distance};
 use proptest::collection::vec;
@@ -30,6 +30,7 @@ fn with_driver(
                 adds_streams,
                 intervals_per_stream,
                 block_lines,
+                surplus: BTreeSet::new(),
                 moves,
                 requests: Vec::new(),
             }
@@ -69,6 +70,21 @@ pub fn worlds_in_lines(reach: u64) -> impl Strategy<Value = World> {
         pauses.into_iter().enumerate().map(lines).collect()
     });
     with_driver(streams, false)
+}
+
+/// The same, but some records are divided into pieces that each take a position and have a span of the record's trace.
+pub fn worlds_with_divided_records(reach: u64) -> impl Strategy<Value = World> {
+    let pieces = vec(prop_oneof![9 => Just(1), 1 => 2..5usize], 40 * STREAMS);
+    (worlds_in_lines(reach), pieces).prop_map(|(mut world, mut pieces)| {
+        for (number, stream) in world.streams.iter_mut().enumerate() {
+            for span in std::mem::take(stream) {
+                let first = stream.len() as u64;
+                stream.extend(std::iter::repeat_n(span, pieces.pop().unwrap()));
+                world.surplus.extend((first..stream.len() as u64 - 1).map(|it| (number, it)));
+            }
+        }
+        world
+    })
 }
 
 /// No trace's spans enter further apart than `spread_millis`.

@@ -11,7 +11,7 @@
 //! 2. **The pieces depend only on the record's bytes**, so any collector finds the same ones.
 //! 3. **A piece that is too long by itself has its longest [values cut](etg_otlp::ValueLimits)**, and the traces in it are marked.
 //! 4. **A record of over a million spans or 300,000 errors makes several blocks**, each of some pieces and with a position of its own.
-//!    That is the exception to the first invariant. It would break a reach in lines, so there such a record is skipped.
+//!    That is the exception to the first invariant. The planner [lengthens](etg_core::Distance::in_positions) a reach in lines by those positions.
 //! 5. **A record that is skipped marks the traces near it.** So does one of over 1 GiB.
 
 pub mod indexing;
