@@ -307,7 +307,9 @@ impl Tracker {
             (Sightings::new(), self.planned.as_deref().unwrap_or_default());
         for (stream, chain) in self.stored.chains() {
             let Some((extent, id)) = chain.open_extent() else { continue };
-            let cursor = planned.get(stream.index()).map(|it| it.indexed);
+            // No end is reported here before a file has samples. So an earlier cursor is from a copy on another machine, which is ahead.
+            let is_sampled = !self.stored.files[&id].samples.is_empty();
+            let cursor = planned.get(stream.index()).map(|it| it.indexed).filter(|_| is_sampled);
             let at_cursor =
                 cursor.filter(|it| it.check != 0 && it.offset > extent.offset).map(|it| Sample {
                     bytes: tail(extent.start, extent.byte_at(it.offset)),
