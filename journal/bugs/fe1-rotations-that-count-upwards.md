@@ -1,6 +1,6 @@
 # FE1. With a reach in lines, rotated files whose numbers count upwards are skipped
 
-**Status:** fixed, except for files that are put back with new times
+**Status:** fixed
 
 **Found by** [an independent check](../check-of-the-new-features.md), at 1c7037c8. The release 436a3c48 follows no rotation.
 
@@ -31,6 +31,17 @@ The first version took such a file for a later one. Independent readings found t
 
 **Cost.** The check's case with numbers that count upwards and no cluster for 12 s was whole with the first version, and now halts. The likely reason is that its writer renames a file in the clock tick of its last line, so that the times do not show the renaming.
 
-**What remains.** An old file that is copied and then renamed into the folder, after the open file's renaming and before the live one is made, has the very times of a later one, and is read. If the open file is put back with new times, and no plain older file shows that the numbers count upwards, a later compressed one is skipped.
+**Files that are put back with new times** were still misread or skipped in four ways. Two further kinds of evidence decide them, and the work halts where those disagree with a name.
+
+| The case | It was | Now |
+|---|---|---|
+| An old file is copied and then renamed into the folder, between the open file's renaming and the new live file | Read in mid-stream | It halts, as its first span is older than the open file's |
+| The numbers count upwards, and `zcat` brings back an old, lower one | Read in mid-stream | The same |
+| The open file comes back by `zcat`, and a later one with a higher number is compressed | Skipped | It halts, unless an older compressed file shows the direction. The map knows when the open file was begun |
+| FE13: the open file comes back with new times, and the stream rotates once more | Its later files were skipped | The map knows that it was put back, and its times are not trusted |
+
+Spans' times only ever cause a halt, and never against a name and times that agree. Hosts' clocks differ, and an operator could not end such a halt by renaming.
+
+**What remains.** An old file that is put back with new times and with the name of a later one is still read if its first span is no older than the open file's, or lies beyond its first 256 KiB. So is one that gets such a name while the stream has no live file. Nothing tells it from a later file then.
 
 **Tests.** `lab/checks/scripts/run ETG FE1`, and the tests `with_a_reach_in_lines_…` in `source/tests/rotated_files.rs`.

@@ -87,6 +87,12 @@ pub struct KnownFile {
     /// So a file with these bytes is this one, or a piece of it, even if it is too short for the samples.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_span: Option<Sample>,
+    /// With a reach in lines: it was begun by this time, in nanoseconds since 1970. That still holds once it is put back with new times.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub begun_nanos: Option<u64>,
+    /// With a reach in lines: it was put back after its rotation, and so may have the times of that.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_put_back: bool,
     /// What becomes of its bytes.
     pub usage: Usage,
 }

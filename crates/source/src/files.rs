@@ -6,6 +6,7 @@
 
 mod content;
 mod copies;
+mod first_time;
 mod generations;
 mod inventory;
 mod listing;

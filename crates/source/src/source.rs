@@ -309,8 +309,10 @@ pub enum Change {
     /// With a reach in lines, this rotated file was compressed before it was read.
     #[error("has a rotated file {0} beside it that was compressed before it was read")]
     CompressedUnread(String),
-    /// With a reach in lines, this rotated file has the name of an old one, and the times of one that is yet to be read.
-    #[error("has a rotated file {0} beside it that is old by its name, but new by its times")]
+    /// With a reach in lines, this rotated file has the name or the spans of an old one, and the times of one that is yet to be read.
+    #[error(
+        "has a rotated file {0} beside it that is old by its name or its spans, but new by its times"
+    )]
     Unordered(String),
     /// The first of these files begins with the spans of the second, which had its name before.
     #[error("has a file {0} beside it that repeats the lines of {1}, which it has replaced")]
@@ -347,7 +349,7 @@ impl Change {
             }
             Self::Rewritten(name, aside) => format!("{self}; rename {aside} to {name} again"),
             Self::Unordered(_) => format!(
-                "{self}; if it is old, move it out of the folder, and otherwise uncompress it and number that stream's rotated files from the newest on"
+                "{self}; if it is old, move it out of the folder, and otherwise uncompress it, keeping its times, and number that stream's rotated files from the newest on"
             ),
             Self::CompressedUnread(_) => format!("{self}; uncompress that file"),
             Self::GrownAfterEnd => format!(

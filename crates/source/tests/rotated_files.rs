@@ -7,14 +7,14 @@ use std::time::Duration;
 use async_trait::async_trait;
 use etg_core::{FileMap, RestartPoint, StreamPlan};
 use etg_source::{Catalog, Change, Ending, FileSet, Files, Source, SourceError};
-use etg_stream::StreamId;
+use etg_stream::{Cursor, StreamId};
 use tempfile::TempDir;
 
 const LINE: &str = "a|1|1|0|9|svc|op|h|error=1\n";
 
-/// A store whose only plan needs nothing of the first line of its first stream.
+/// A store whose only plan needs nothing of the first line of its first stream, which is indexed up to the cursor.
 #[derive(Default)]
-struct Maps(Mutex<Option<FileMap>>);
+struct Maps(Mutex<Option<FileMap>>, Mutex<Cursor>);
 
 #[async_trait]
 impl Catalog for Maps {
@@ -29,7 +29,8 @@ impl Catalog for Maps {
 
     async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
         let needed_from = RestartPoint { offset: LINE.len() as u64, ..RestartPoint::default() };
-        Ok(vec![StreamPlan { needed_from, ..StreamPlan::default() }])
+        let indexed = *self.1.lock().unwrap();
+        Ok(vec![StreamPlan { needed_from, indexed, ..StreamPlan::default() }])
     }
 }
 
@@ -41,6 +42,10 @@ struct Site {
 impl Site {
     /// A store that has seen a line in each of the files with these `names`.
     async fn new(names: &[&str], is_timed: bool) -> Self {
+        Self::with_line(names, is_timed, LINE).await
+    }
+
+    async fn with_line(names: &[&str], is_timed: bool, line: &str) -> Self {
         let (names, catalog) = (names.iter().map(|&it| it.into()), Arc::new(Maps::default()));
         let set = FileSet {
             names: names.collect(),
@@ -49,7 +54,7 @@ impl Site {
             ..FileSet::default()
         };
         let site = Self { folder: TempDir::new().unwrap(), set };
-        site.set.names.iter().for_each(|name| site.write(name, LINE));
+        site.set.names.iter().for_each(|name| site.write(name, line));
         site.start().await.unwrap();
         site
     }
@@ -368,4 +373,105 @@ async fn with_a_reach_in_lines_a_higher_number_that_is_newer_than_the_live_file_
     }
     site.rename("a.log.1", "a.log.3");
     assert_eq!(site.start().await.unwrap(), [["a.log.3", "a.log.2", "a.log"]]);
+}
+
+/// A store whose open file begins with a span from the time 500.
+async fn site_begun_at_500() -> Site {
+    Site::with_line(&["a.log"], false, &LINE.replace("a|1|", "b|500|")).await
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_an_old_file_that_is_copied_and_renamed_during_a_rotation_is_not_read()
+ {
+    for (first_time, is_old) in [(400, true), (600, false)] {
+        let site = site_begun_at_500().await;
+        site.rename("a.log", "a.log.1");
+        site.write("copy", &LINE.replace("a|1|", &format!("c|{first_time}|")));
+        std::thread::sleep(Duration::from_millis(20));
+        site.rename("copy", "a.log.2");
+        site.write("a.log", &LINE.replace("a|1|", "d|700|"));
+        if is_old {
+            assert_eq!(site.start().await, Err(Change::Unordered("a.log.2".into()).into()));
+            fs::remove_file(site.folder.path().join("a.log.2")).unwrap();
+        }
+        let expected = ["a.log.1", "a.log.2", "a.log"].into_iter();
+        let expected = Vec::from_iter(expected.filter(|&it| !is_old || it != "a.log.2"));
+        assert_eq!(site.start().await.unwrap(), [expected]);
+    }
+}
+
+/// The numbers count upwards, which no file shows.
+#[tokio::test]
+async fn with_a_reach_in_lines_an_old_file_with_a_lower_number_and_new_times_is_not_read() {
+    let site = site_begun_at_500().await;
+    site.write("a.log.1.gz", &LINE.replace("a|1|", "c|400|"));
+    rotate(&site, &["a.log.2"]);
+    convert(&site, "a.log.1.gz", "a.log.1");
+    assert_eq!(site.start().await, Err(Change::Unordered("a.log.1".into()).into()));
+    fs::remove_file(site.folder.path().join("a.log.1")).unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_an_open_file_with_new_times_hides_no_compressed_higher_number() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.1.gz", "a.log.2.gz"]);
+    convert(&site, "a.log.1.gz", "a.log.1");
+    assert_eq!(site.start().await, Err(Change::Unordered("a.log.2.gz".into()).into()));
+    site.rename("a.log.2.gz", "a.log.2");
+    site.rename("a.log.1", "a.log.3");
+    assert_eq!(site.start().await.unwrap(), [["a.log.3", "a.log.2", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_older_compressed_files_do_not_halt_an_open_file_with_new_times() {
+    let site = Site::new(&["a.log"], false).await;
+    site.write("a.log.2.gz", "older");
+    let older = fs::File::open(site.folder.path().join("a.log.2.gz")).unwrap();
+    older.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1 << 30)).unwrap();
+    rotate(&site, &["a.log.1.gz"]);
+    convert(&site, "a.log.1.gz", "a.log.1");
+    assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log"]]);
+}
+
+/// A further rotation makes the live file the newest again.
+#[tokio::test]
+async fn with_a_reach_in_lines_the_new_times_of_an_open_file_are_not_trusted_after_a_rotation() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.3.gz", "a.log.2.gz"]);
+    convert(&site, "a.log.3.gz", "a.log.3");
+    let path = |name| site.folder.path().join(name);
+    let modified = fs::metadata(path("a.log.2.gz")).unwrap().modified().unwrap();
+    convert(&site, "a.log.2.gz", "a.log.2");
+    fs::File::open(path("a.log.2")).unwrap().set_modified(modified).unwrap();
+    rotate(&site, &["a.log.1"]);
+    assert_eq!(site.start().await.unwrap(), [["a.log.3", "a.log.2", "a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_an_open_file_that_is_replaced_by_its_copy_hides_no_higher_number() {
+    let site = Site::new(&["a.log"], false).await;
+    rotate(&site, &["a.log.1.gz", "a.log.2"]);
+    site.rename("a.log", "a.log.3");
+    convert(&site, "a.log.1.gz", "a.log.1");
+    site.write("a.log", &LINE.replace('a', "c"));
+    assert_eq!(site.start().await, Err(Change::Unordered("a.log.2".into()).into()));
+}
+
+/// A collector on another machine has read further in its copy.
+#[tokio::test]
+async fn a_file_that_is_behind_its_copy_from_the_start_is_not_taken_for_truncated() {
+    let (maps, folder) = (Arc::new(Maps::default()), TempDir::new().unwrap());
+    let (names, catalog) = (vec!["a.log".into()], Some(maps.clone() as _));
+    let set = FileSet { names, is_timed: true, catalog, ..FileSet::default() };
+    let site = Site { folder, set };
+    site.write("a.log", "");
+    site.start().await.unwrap();
+    *maps.1.lock().unwrap() = Cursor { check: 7, ..Cursor::at(10 * LINE.len() as u64) };
+    for lines in 0..3 {
+        site.write("a.log", &LINE.repeat(lines));
+        let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
+        let ends = files.ends(&[StreamId(0)]).await.unwrap();
+        assert_eq!(site.start().await.unwrap(), [["a.log"]], "{ends:?}");
+    }
 }

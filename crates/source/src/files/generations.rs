@@ -3,13 +3,18 @@
 //! Names alone cannot. logrotate's `a.log.2` is older than `a.log.1`, and Log4j's is newer. Times alone cannot either, as a file that
 //! is uncompressed or restored gets new ones. So a file comes later if its name says so, in the direction that older files show, or if
 //! its times show that it has had the stream's name after the open one. If its name calls it older and its times merely could be those of
-//! a later one, nothing proves its place, and the work halts.
+//! a later one, nothing proves its place, and the work halts. It also halts if a file's times may be those of a copy, and its first span
+//! is older than the open file's.
 
 use std::cmp::Reverse;
 use std::io;
 use std::time::{Duration, SystemTime};
 
+use etg_core::KnownFile;
+use etg_span::Format;
+
 use super::content::repeats;
+use super::first_time::first_time;
 use super::listing::{Entry, Listing};
 use super::naming::{Rank, rank_in};
 use crate::source::Change;
@@ -18,8 +23,12 @@ use crate::source::Change;
 pub struct Generations<'a> {
     stream: &'a str,
     current: &'a Entry,
-    /// When that was last written to. A file that was made after the live one has been put back, and does not tell.
+    /// When that was last written to. A file that was put back does not tell, unless it has kept its times.
     written_until: Option<SystemTime>,
+    /// When it was begun, as seen before it can have been put back.
+    begun_at: Option<SystemTime>,
+    /// The unknown files that are new by their times, but whose first spans are older than its own.
+    predating: Vec<&'a Entry>,
     /// The file that has the stream's name.
     live: Option<&'a Entry>,
     /// No further live file will be made.
@@ -29,17 +38,30 @@ pub struct Generations<'a> {
 }
 
 impl<'a> Generations<'a> {
-    /// `current` is the open file of `stream`. The `older` files are known to come before it, and the `unknown` ones are in no map.
+    /// `current` is the open file of `stream`, which the map has as `known`. The `older` files are known to come before it, and the
+    /// `unknown` ones are in no map.
     pub fn new(
-        (stream, current): (&'a str, &'a Entry),
-        listing: &'a Listing,
+        (stream, current, known): (&'a str, &'a Entry, &KnownFile),
+        (listing, format): (&'a Listing, Format),
         older: impl Iterator<Item = &'a Entry>,
-        unknown: &[&Entry],
-    ) -> Self {
+        unknown: &[&'a Entry],
+    ) -> io::Result<Self> {
         let (live, has_ended) = (listing.entries.get(stream), listing.is_done(stream));
-        let written_until =
-            live.is_none_or(|it| began(current) <= began(it)).then_some(current.modified);
-        let all = Self { stream, current, written_until, live, has_ended, counts_up: None };
+        let has_new_times = known.was_put_back && !is_restored(current)
+            || live.is_some_and(|it| began(current) > began(it));
+        let written_until = (!has_new_times).then_some(current.modified);
+        let (begun_at, predating, counts_up) = (known.begun_nanos.map(time_of), Vec::new(), None);
+        let mut all = Self {
+            stream,
+            current,
+            written_until,
+            begun_at,
+            predating,
+            live,
+            has_ended,
+            counts_up,
+        };
+        all.predating = all.find_predating(unknown, format)?;
         let is_higher = |rank: Option<Rank>| match (rank, rank_in(stream, &current.name)) {
             (Some(Rank::Numbered(other)), Some(Rank::Numbered(own))) => Some(other.0 > own.0),
             _ => None,
@@ -55,18 +77,29 @@ impl<'a> Generations<'a> {
                 unknown.iter().filter(|it| all.was_live(it)).find_map(|it| is_entry_higher(it))
             })
             .or(counts_down.then_some(false));
-        Self { counts_up, ..all }
+        Ok(Self { counts_up, ..all })
+    }
+
+    fn find_predating(&self, unknown: &[&'a Entry], format: Format) -> io::Result<Vec<&'a Entry>> {
+        let (mut predating, time) = (Vec::new(), |it: &Entry| first_time(&it.open()?.0, format));
+        let is_rotated = |it: &Entry| it.name != self.stream;
+        for &entry in unknown.iter().filter(|_| is_rotated(self.current)) {
+            if is_rotated(entry) && self.is_new(entry) {
+                let times = time(entry)?.zip(time(self.current)?);
+                predating.extend(times.is_some_and(|(its, own)| its < own).then_some(entry));
+            }
+        }
+        Ok(predating)
     }
 
     /// Whether `entry`, which has a name of the stream, comes after the open file.
     pub fn is_later(&self, entry: &Entry) -> bool {
-        let is_restored = born(entry).is_some_and(|it| it > entry.modified);
-        let is_old = is_restored && !self.is_new(entry);
+        let is_old = is_restored(entry) && !self.is_new(entry);
         let is_later_by_name = match [entry, self.current].map(|it| rank_in(self.stream, &it.name))
         {
             [None, _] => self.is_timely(entry),
             [_, None] => self.is_new(entry),
-            [rank, _] => !is_old && self.is_later_by_name(rank),
+            [rank, _] => !is_old && self.is_later_by_name(rank) && !self.is_misnamed(entry),
         };
         entry.name == self.stream || self.was_live(entry) || is_later_by_name
     }
@@ -78,8 +111,9 @@ impl<'a> Generations<'a> {
 
     /// Whether `entry` is not known to be later, and yet has the times of a later file.
     pub fn is_unordered(&self, entry: &Entry) -> bool {
-        let may_be_later =
-            self.is_timely(entry) || self.may_count_up_to(entry, rank_in(self.stream, &entry.name));
+        let may_be_later = self.is_timely(entry)
+            || self.is_misnamed(entry)
+            || self.may_count_up_to(entry, rank_in(self.stream, &entry.name));
         may_be_later && !self.is_later(entry) && !self.is_undecided(entry)
     }
 
@@ -90,8 +124,7 @@ impl<'a> Generations<'a> {
         {
             return Some(Change::CompressedUnread(entry.name.clone()));
         }
-        let may_be_later = self.written_until.is_some() && self.may_count_up_to(entry, Some(rank));
-        may_be_later.then(|| Change::Unordered(entry.name.clone()))
+        self.may_count_up_to(entry, Some(rank)).then(|| Change::Unordered(entry.name.clone()))
     }
 
     /// Takes those out of the `later` files that only repeat one whose name is not rotated, as while that is copied to such a name.
@@ -124,7 +157,14 @@ impl<'a> Generations<'a> {
 
     /// Whether it may have been written to after the open file.
     fn is_new(&self, entry: &Entry) -> bool {
-        self.written_until.is_none_or(|it| entry.modified >= it)
+        self.written_until.or(self.begun_at).is_none_or(|it| entry.modified >= it)
+    }
+
+    /// Whether only its name calls `entry` later: it was put back with new times, and its spans call it older.
+    fn is_misnamed(&self, entry: &Entry) -> bool {
+        self.predating.contains(&entry)
+            && self.live.is_some_and(|live| began(entry) > began(live))
+            && self.is_later_by_name(rank_in(self.stream, &entry.name))
     }
 
     /// Whether `entry`, whose name has this `rank`, is later if the numbers count upwards, which no file rules out. The live file's times
@@ -144,11 +184,13 @@ impl<'a> Generations<'a> {
             && self.live.map_or(self.has_ended, |live| began(entry) <= began(live))
     }
 
-    /// Whether it was begun once the open file had been renamed, and was renamed itself after its last line.
+    /// Whether it was begun once the open file had been renamed, and was renamed itself after its last line. So is the copy of an
+    /// old file that is renamed into the folder, which only its spans tell.
     fn was_live(&self, entry: &Entry) -> bool {
         self.is_timely(entry)
             && began(entry) >= self.current.changed
             && entry.changed > entry.modified
+            && !self.predating.contains(&entry)
     }
 
     fn is_later_by_name(&self, rank: Option<Rank>) -> bool {
@@ -164,7 +206,21 @@ impl<'a> Generations<'a> {
 }
 
 fn born(entry: &Entry) -> Option<SystemTime> {
-    Some(SystemTime::UNIX_EPOCH + Duration::from_nanos(entry.inode.born_nanos?))
+    entry.inode.born_nanos.map(time_of)
+}
+
+/// Whether it is a copy that has got its original's time of modification.
+fn is_restored(entry: &Entry) -> bool {
+    born(entry).is_some_and(|it| it > entry.modified)
+}
+
+fn time_of(nanos: u64) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos)
+}
+
+/// The [`KnownFile::begun_nanos`] of a file that is first seen as `entry`.
+pub fn begun_nanos(entry: &Entry) -> Option<u64> {
+    began(entry).duration_since(SystemTime::UNIX_EPOCH).ok().map(|it| it.as_nanos() as u64)
 }
 
 /// When it was made. For a file that was restored with its time of modification, that stands in.

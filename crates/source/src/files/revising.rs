@@ -17,6 +17,7 @@ use etg_span::Format;
 
 use super::content::{self, ends_whole, first_byte, has_all, head, padding};
 use super::copies::{CopyWatch, Likeness};
+use super::generations;
 use super::listing::{Entry, IDLE_MIN, Listing, changing};
 use super::locating::{Located, Locations};
 use super::naming::{Naming, Rank, is_stream, rank_in, rotated_from};
@@ -60,8 +61,12 @@ impl<'a> Revising<'a> {
     /// Brings the map up to date with the files that it knows already, without a change of any extent.
     pub fn note_known_files(&mut self) -> io::Result<()> {
         for (id, Located { entry, is_intact }) in self.found.files.clone() {
+            let begun_nanos = self.begun_nanos(&entry);
+            let is_rotated = !self.is_timed && !is_stream(&self.map, &entry.name);
             let file = self.file_mut(id);
             file.name.clone_from(&entry.name);
+            file.begun_nanos = file.begun_nanos.or(begun_nanos.filter(|_| file.inode.is_none()));
+            file.was_put_back |= is_rotated && file.inode.is_some_and(|it| it != entry.inode);
             let has_moved = file.inode.replace(entry.inode) != Some(entry.inode);
             let (usage, samples) = (file.usage, file.samples.clone());
             self.has_changed |= has_moved;
@@ -435,9 +440,14 @@ impl<'a> Revising<'a> {
         chain.extents.push(Extent { offset, file: None, start: 0, end, has_vanished: false });
     }
 
+    fn begun_nanos(&self, entry: &Entry) -> Option<u64> {
+        generations::begun_nanos(entry).filter(|_| !self.is_timed)
+    }
+
     fn add_file(&mut self, entry: &Entry) -> FileId {
         let (name, inode) = (entry.name.clone(), Some(entry.inode));
-        let id = self.map.add_file(KnownFile { name, inode, ..KnownFile::default() });
+        let begun_nanos = self.begun_nanos(entry);
+        let id = self.map.add_file(KnownFile { name, inode, begun_nanos, ..KnownFile::default() });
         self.found.files.insert(id, Located { entry: entry.clone(), is_intact: true });
         self.has_changed = true;
         id

@@ -78,7 +78,9 @@ impl<'a> Revising<'a> {
                 && (it.name == name || !is_stream(&self.map, &it.name))
         }));
         let known = self.found.files.values().map(|it| &it.entry).filter(|&it| it != current);
-        let generations = Generations::new((&name, current), self.listing, known, &own);
+        let (_, open) = self.map.streams[stream].open_extent().expect("`current` is its file");
+        let open = (name.as_str(), current, &self.map.files[&open]);
+        let generations = Generations::new(open, (self.listing, self.format), known, &own)?;
         let mut rotations = self.listing.compressed_rotations(&name);
         let change = rotations.find_map(|(rank, it)| generations.halt_for_compressed(it, rank));
         let unordered = own.iter().find(|it| generations.is_unordered(it));
