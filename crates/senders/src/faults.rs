@@ -24,6 +24,19 @@ pub struct Faults {
     pub(super) recent: Vec<Fault>,
     /// What the faults have left that are no longer listed.
     pub(super) earlier: Outages,
+    /// The last break among those faults, for as long as a further one may add to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) earlier_break: Option<LastBreak>,
+}
+
+/// What a break passes on to the next. In a crash loop no single one is long enough to cost a span, but all together are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LastBreak {
+    /// When it ended, and how far senders had backed off by then.
+    pub back: LogicalTime,
+    pub backed_off_millis: u64,
+    /// By when they had all tried again.
+    pub caught_up: LogicalTime,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -250,7 +263,7 @@ impl Cause {
 impl Faults {
     /// Goes on from a plan that has only these `outages`, as those of version 10 do.
     pub fn after(outages: &Outages) -> Self {
-        Self { recent: Vec::new(), earlier: outages.times() }
+        Self { earlier: outages.times(), ..Self::default() }
     }
 
     /// Whether there is none.

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use super::backoff::{
     BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS,
 };
-use super::faults::{Break, Cause, Failure, Fault, Faults, How, Refusals, StreamsAway};
+use super::faults::{Break, Cause, Failure, Fault, Faults, How, LastBreak, Refusals, StreamsAway};
 use super::losses::Loss;
 use super::outages::{Culprit, Outage, OutageKind, Outages};
 use super::retries::Retries;
@@ -172,13 +172,13 @@ impl SenderModel {
 
     /// What `faults` mean for traces whose producers keep this reach.
     pub fn outages(self, faults: &Faults, reach_millis: u64) -> Outages {
-        self.derive(faults.earlier.clone(), &faults.recent, reach_millis)
+        self.derive((faults.earlier.clone(), faults.earlier_break), &faults.recent, reach_millis).0
     }
 
     /// Keeps only the outages of the `faults` that were over before `time`, and of the oldest if they are too many.
     /// Forgets those that have no bearing on what entered from then on.
     pub fn settle(self, faults: &mut Faults, time: LogicalTime, reach_millis: u64) {
-        let Faults { recent, earlier } = faults;
+        let Faults { recent, earlier, earlier_break } = faults;
         let newest = recent.iter().map(|it| it.during.end).max().unwrap_or_default();
         let mut excess = recent.len().saturating_sub(FAULTS_MAX);
         let (mut stuck, mut silent) = (0, 0);
@@ -207,24 +207,35 @@ impl SenderModel {
             is_excess || it.during.end < time && (!is_open || is_forgotten)
         };
         let settled = Vec::from_iter(recent.extract_if(.., is_settled));
-        *earlier = self.derive(std::mem::take(earlier), &settled, reach_millis).times();
+        let before = (std::mem::take(earlier), *earlier_break);
+        let (outages, last_break) = self.derive(before, &settled, reach_millis);
+        let next = recent.iter().find(|it| matches!(it.cause, Cause::Break(_)));
+        let next_start = next.map_or(time, |it| it.during.start.min(time));
+        *earlier_break = last_break.filter(|it| next_start <= it.caught_up);
+        *earlier = outages.times();
         earlier.forget_before(time, reach_millis);
     }
 
-    fn derive(self, mut outages: Outages, faults: &[Fault], reach_millis: u64) -> Outages {
+    /// Adds `faults` to what earlier ones have left.
+    fn derive(
+        self,
+        (mut outages, last_break): (Outages, Option<LastBreak>),
+        faults: &[Fault],
+        reach_millis: u64,
+    ) -> (Outages, Option<LastBreak>) {
         outages.patience_millis = Some(self.patience_millis);
         let mut derived = Derived {
             model: self,
             faults,
             reach_millis,
             outages,
-            last_break: None,
+            last_break,
             full_log_backoff: Backoff::Sender,
         };
         for Fault { during, cause } in faults {
             derived.add(during.clone(), cause);
         }
-        derived.outages
+        (derived.outages, derived.last_break)
     }
 }
 
@@ -234,8 +245,7 @@ struct Derived<'a> {
     faults: &'a [Fault],
     reach_millis: u64,
     outages: Outages,
-    /// When the last break ended, how far senders had backed off by then, and by when they had all tried again.
-    last_break: Option<(LogicalTime, u64, LogicalTime)>,
+    last_break: Option<LastBreak>,
     /// Who has backed off when the log was last full.
     full_log_backoff: Backoff,
 }
@@ -504,8 +514,8 @@ impl Derived<'_> {
         let left = during.start;
         // The receivers of a full log are not ready, so a balancer closes their connections too.
         let backoff = Backoff::of_senders(it.has_grpc_senders);
-        let earlier = self.last_break.filter(|&(.., caught_up)| left <= caught_up);
-        let earlier_millis = earlier.map_or(0, |(back, millis, _)| millis + left.since(back));
+        let earlier = self.last_break.filter(|it| left <= it.caught_up);
+        let earlier_millis = earlier.map_or(0, |it| it.backed_off_millis + left.since(it.back));
         let backed_off_millis = earlier_millis.saturating_add(it.millis);
         let retries = self.outages.retries_at(left, self.reach_millis, |_| true);
         let failovers = if it.is_log_full { left..left } else { self.outages.take_failovers(left) };
@@ -533,7 +543,7 @@ impl Derived<'_> {
         }
         let Some(back) = it.back else { return };
         let caught_up = back.time.plus(backoff.catch_up_millis(backed_off_millis));
-        self.last_break = Some((back.time, backed_off_millis, caught_up));
+        self.last_break = Some(LastBreak { back: back.time, backed_off_millis, caught_up });
         if backed_off_millis >= LOSS_MILLIS_MIN {
             // To a sender, the break lasts until its channel has connected.
             let millis = backoff.reconnect_millis(backed_off_millis);

@@ -194,3 +194,31 @@ fn an_overdue_collector_that_has_moved_makes_no_trace_wait_for_one_that_has_died
     faults.record_overdue(SilentSender { connection: 2, resource: 2, since, has_moved: true });
     assert_eq!(deadline(&faults), before);
 }
+
+/// The only receiver is away for 4 s at a time. No single break costs a span, and they are settled one by one.
+#[test]
+fn short_breaks_in_a_row_still_count_as_a_loss_once_they_are_settled() {
+    let (model, mut faults) = (SenderModel::default(), Faults::default());
+    let starts = (0..10).map(|number| LogicalTime(START + 1_000 * number));
+    for (start, at_millis) in starts.clone().zip((1_000_000..).step_by(4_700)) {
+        let cause = Break {
+            is_log_full: false,
+            has_grpc_senders: false,
+            millis: 4_000,
+            back: Some(Moment { time: start.plus(300), at_millis }),
+            unseen_millis: 0,
+            is_clock_in_doubt: false,
+        };
+        faults.record(start..start.plus(300), Cause::Break(cause));
+    }
+    let trace = etg_senders::UnderWay {
+        during: LogicalTime(START + 9_000)..LogicalTime(START + 60_000),
+        error_after: LogicalTime(START + 15_000),
+        began_at_millis: Some(1_040_000),
+        do_clocks_agree: true,
+    };
+    for start in starts {
+        model.settle(&mut faults, start.plus(500), REACH_MILLIS);
+        assert!(model.outages(&faults, REACH_MILLIS).may_have_lost(&trace), "at {start:?}");
+    }
+}
