@@ -1,6 +1,6 @@
 # AS14. Copies count towards the cap on a trace
 
-**Status:** fixed in version 14
+**Status:** fixed
 
 **Found by** an independent check of the assembly.
 
@@ -16,6 +16,13 @@
 
 **Tests.** The table's `copies_do_not_count_towards_the_cap`.
 
-**What remains.** A trace within about 1,250 entries of the cap can still be cut, with its mark, by as few copies. Beyond 32,768 spans, copies are taken to be of the average size.
-`a_few_copies_do_not_take_a_trace_over_the_cap` is a known failure. Cutting only beyond the estimate's error would mend it, but would hold a trace of 500,001 distinct spans, which the other test forbids.
-Counting the hashes that the filter has surely not seen depends on their order, and a rebuilt table pulls in another. A table that stores each span once can count exactly.
+**A few copies** were lost in the estimate's error, and still cut a trace within 1,250 entries of the cap. The margin is taken off only if a row surely has copies, so it was enough to see those sooner.
+One span in 64 is now remembered, chosen by its hash (`table/src/witnesses.rs`). That takes up to 32 KiB, which the filter has given up, as a row must stay within 1 MiB. The tests are `a_few_copies_…`.
+
+| Option | Why not |
+|---|---|
+| Cut only beyond the estimate's error | It holds a trace of 500,001 distinct spans, which the first test forbids |
+| Count the hashes that the filter has surely not seen | That depends on their order, and a rebuilt table pulls in another |
+| Remember every hash | 4 MB for each such row, which is encoded again whenever it leaves the memory |
+
+**What remains.** Copies go unseen if none is a witness: 4% of the time for 200 copies, and 0.2% for 400. They cut only a trace that is within that many spans of the cap, and it is marked. Beyond 32,768 spans, copies are taken to be of the average size.

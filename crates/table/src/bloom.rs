@@ -3,9 +3,9 @@
 use etg_index::EntryHash;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-/// As much as the hashes that it replaces. It mistakes one new span in 300 for a copy among 280,000, and one in 50
-/// among 500,000.
-const BYTES: usize = 512 << 10;
+/// With the [witnesses](super::witnesses), this is as much as the hashes that it replaces. It mistakes one new span in 260 for a
+/// copy among 280,000, and one in 40 among 500,000.
+const BYTES: usize = 480 << 10;
 const PROBES: u64 = 4;
 /// Among 500,000 hashes, [`Bloom::estimated_count`] has a standard deviation of under 200. This is over six of those.
 pub(super) const COUNT_ERROR_MAX: u64 = 1_250;

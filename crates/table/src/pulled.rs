@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bloom::{Bloom, COUNT_ERROR_MAX};
 use super::records::BlockId;
+use super::witnesses::Witnesses;
 
 /// A trace with more [`held_bytes`] than this, about 5,000 usual spans, is *large*. It is never in memory as a
 /// whole, so it gets snapshots only while it is quiet, and is not saved in checkpoints.
@@ -69,6 +70,8 @@ pub struct Pulled {
     /// The routes by which its spans have come, in order. Of very many, it has the lowest.
     #[serde(default)]
     routes: Vec<Route>,
+    #[serde(default)]
+    witnesses: Witnesses,
 }
 
 impl Pulled {
@@ -120,7 +123,9 @@ impl Pulled {
             Some((hash, entered.end, self.count(block, entered, hash, bytes)?.1))
         }));
         new.sort_unstable();
-        new.dedup_by_key(|it| it.0);
+        new.dedup_by(|copy, first| {
+            (copy.0 == first.0).then(|| self.witnesses.note_copy(copy.0)).is_some()
+        });
         self.bytes += new.iter().map(|it| it.2).sum::<u64>();
         self.hashes.reserve_exact(new.len());
         self.hashes.extend(new.into_iter().map(|(hash, entered, _)| (hash, entered)));
@@ -177,12 +182,14 @@ impl Pulled {
         self.totals = (self.totals.0 + 1, self.totals.1 + bytes);
         if self.has_overflowed {
             self.bloom.insert(hash);
+            self.witnesses.insert(hash);
         }
         match self.place_of(hash) {
             _ if self.has_overflowed && !self.keeps_link(hash) => None,
             Err(place) => Some((place, bytes)),
             Ok(place) => {
                 self.hashes[place].1 = self.hashes[place].1.min(entered.end);
+                self.witnesses.note_copy(hash);
                 None
             }
         }
@@ -195,7 +202,10 @@ impl Pulled {
     fn check_overflow(&mut self) {
         if self.hashes.len() > if self.has_overflowed { LINKS_MAX } else { HASHES_MAX } {
             let all = std::mem::take(&mut self.hashes);
-            all.iter().for_each(|it| self.bloom.insert(it.0));
+            for &(hash, _) in &all {
+                self.bloom.insert(hash);
+                self.witnesses.insert(hash);
+            }
             let links = all.iter().filter(|it| it.0.kind() == EntryKind::Link);
             (self.has_overflowed, self.has_lost_links) = (true, links.count() > LINKS_MAX);
             self.hashes = all.iter().copied().filter(|it| self.keeps_link(it.0)).collect();
@@ -274,13 +284,13 @@ impl Pulled {
     }
 
     /// Its totals without the copies. A row that has overflowed estimates them, and rather too low. But it takes off
-    /// nothing unless it surely has copies, and takes those to be of the average size.
+    /// nothing unless the estimate or a witness shows copies, and takes those to be of the average size.
     fn distinct(&self) -> (u64, u64) {
         if !self.has_overflowed {
             return (self.hashes.len() as u64, self.bytes);
         }
         let ((entries, bytes), estimate) = (self.totals, self.bloom.estimated_count());
-        if entries <= estimate + COUNT_ERROR_MAX {
+        if entries <= estimate + COUNT_ERROR_MAX && !self.witnesses.may_have_copy() {
             return self.totals;
         }
         let distinct = estimate.saturating_sub(COUNT_ERROR_MAX);
@@ -294,6 +304,7 @@ impl Pulled {
             + 16 * self.hashes.capacity()
             + 4 * self.routes.capacity()
             + self.bloom.heap_bytes()
+            + self.witnesses.heap_bytes()
     }
 }
 

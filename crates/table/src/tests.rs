@@ -357,6 +357,18 @@ fn a_few_copies_do_not_take_a_trace_over_the_cap() {
     assert!(!row.is_due(&scene.window()), "copies cut the trace");
 }
 
+/// A rebuilt table pulls in another order, and must come to the same decision.
+#[test]
+fn a_few_copies_are_found_whenever_they_are_pulled() {
+    let (scene, entered) = (Scene::at(16), entered(9));
+    let entries = |count| (1..count).map(|n| (block(9), &entered, span(100 + n), 0));
+    let (mut together, mut apart) = (scene.row(&[]), scene.row(&[]));
+    together.pulled.add_all(entries(400).chain(entries(HELD_ENTRIES_MAX - 200)));
+    apart.pulled.add_all(entries(400));
+    apart.pulled.add_all(entries(HELD_ENTRIES_MAX - 200));
+    assert!(!together.is_due(&scene.window()) && !apart.is_due(&scene.window()));
+}
+
 #[test]
 fn a_row_with_more_routes_than_it_remembers_is_exposed_by_any_of_them() {
     let route = |number| etg_core::Route::of_connection(etg_core::ConnectionId(number));
