@@ -1,7 +1,6 @@
 # 62. Whole traces get marks by clocks, or after a change of settings
 
-**Status:** no fix is possible
-**Known issue:** Whole traces can get a needless mark. They get `delivered_late` if their host's clock is behind by more than the lookback (5 minutes), less the trace's age at its error, or rarely if the trace is almost a lookback old. The slow clock may also be a healthy span's, if the error takes longer than the reach to arrive, unless the trace's root shows that clock to be wrong. They get `receiver_outage` for up to a lookback after a receiver's fault if that receiver's clock is ahead. Set those clocks. A trace whose long span enters while senders catch up after a stop of the intake may get `began_before_lookback` beside `receiver_outage`.
+**Status:** fixed where the input can tell. The rest is a [limit](../limits.md#what-no-design-can-fix)
 
 **How it showed.** A whole trace was marked `began_before_lookback` after the lookback had grown twice. A root that ran for longer than the lookback was marked `delivered_late` although it was delivered at once. The errors of a host whose clock is more than a lookback behind are all marked `delivered_late`.
 
@@ -36,11 +35,19 @@ An error counts as late if it was due within a lookback of the forgotten spans. 
 
 **Cost.** `etg reconfigure` takes about a second longer to shorten the reach, and up to 15 s in an outage. While a gap is near, each table reads the plans of the lookback once more. For a lookback after a stop of the intake, each plan has about 20 bytes more.
 
-**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. `cargo test -p etg-sim --test scripted -- long_before_its_root held_near_a_gap lasted_through_a_stop`. The frozen `copy_of_a_forgotten_span_marks_a_prompt_error`. The frozen `slow_clock_marks_a_prompt_error` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
+**Tests.** The frozen `lookback_grows_twice`, and `cargo test -p etg-sim --test scripted is_not_called_late`. The frozen `clocks_mark_a_whole_trace`, and `cargo test -p etg --test program once_the_reach_is_shortened`. `cargo test -p etg-core --lib no_span_began_before`. `cargo test -p etg-sim --test scripted -- long_before_its_root held_near_a_gap lasted_through_a_stop`. The frozen `copy_of_a_forgotten_span_marks_a_prompt_error`. The frozen `slow_clock_keeps_a_sampled_output_from_vouching` and `slow_clock_and_a_delayed_error_mark_a_whole_trace`, and the scripts `marks::a_receivers_clock_that_is_ahead_…` and `marks::a_stop_of_the_intake_…`, are known failures.
 
 **The page.** A clock that was ahead on a third of the failing traces hid all others from the page's first view, because the outliers widened their own tolerance. That is fixed:
 if the newest traces lie in our future while others are from just now, the period covers both, or ends at the present if they are over two hours apart.
 `cargo test -p etg --test program a_clock_that_is_ahead_hides` tests it.
 
-**Looking the trace up in the expired postings** would spare a whole trace whose error is late by less than a lookback, as in `slow_clock_and_a_delayed_error_mark_a_whole_trace`. It was rejected on paper: a trace that did begin an hour ago has no postings of its
-first spans, and `a_span_that_seems_to_have_ended_long_before_its_root_began_…` demands the mark for that very input.
+**An error that is less than a lookback late** was marked whenever its trace had an old start, although the expired postings show exactly whether the trace has lost a span. Such a trace is now left to them, like one whose error is prompt, if they go back to its start (`is_left_to_postings` in `assembler/src/table/survey.rs`).
+That had once been rejected as a whole, because a trace that began an hour ago has no postings of its first spans. Only that case keeps the mark, and `slow_clock_and_a_delayed_error_mark_a_whole_trace` has the very input for which `a_span_that_seems_to_have_ended_long_before_its_root_began_…` demands it.
+An error that seems over a lookback old keeps it too. Its sender may be working off a queue that has more of the trace, which no posting shows.
+
+| Seed | The trace | Now |
+|---|---|---|
+| The frozen `slow_clock_marks_a_prompt_error` | A clock is 8 s behind, and the trace is almost a lookback old | It has no mark |
+| 2389073500136 | The root's clock is two days behind, and an error is 22 s late | It has no mark. Frozen as `root_two_days_behind_beside_a_delayed_error` |
+| 2188073300083 | It began 73 s before its error, which is 8 s late. A policy had kept its first spans | It has no mark. Frozen as `delayed_error_of_a_long_sampled_trace` |
+| 2049073500042 | A clock is an hour behind, and the lookback is shortened. The trace takes all its spans from its sampled output | It still has a needless `lookback_shortened`. By the code, only an output without `delivered_late` lifts that, and the clock gives it that mark. Frozen as the known failure `slow_clock_keeps_a_sampled_output_from_vouching` |

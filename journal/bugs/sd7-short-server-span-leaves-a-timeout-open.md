@@ -1,6 +1,6 @@
 # SD7. A whole trace is held and marked if a timeout's only server span is short
 
-**Status:** open
+**Status:** no fix is possible
 
 **Found by** the simulator, with the seed 5000000111.
 
@@ -13,7 +13,7 @@
 **Why no rule can do both.** Take this trace, and one whose caller tried again after that failure, within the same client span. Until the second server span comes, both have the same spans at the same times.
 Whatever releases the first without a mark does so to the second, which is partial. So the fix stays, as NY1 gave partial traces without a mark.
 
-**Four more seeds have this cause.** Each passes if any server span ends the wait, and fails otherwise. In three, the server span succeeded, but took a tenth of the call or more. It may then have missed the timeout of one attempt, so the same argument holds.
+**Five more seeds have this cause.** Each of the first four passes if any server span ends the wait, and fails otherwise. In four, the server span succeeded, but took a tenth of the call or more. It may then have missed the timeout of one attempt, so the same argument holds.
 
 | Seed | The call | Its server span | Frozen as |
 |---|---|---|---|
@@ -21,6 +21,7 @@ Whatever releases the first without a mark does so to the second, which is parti
 | 3285091870125 | 300 ms | Succeeded in 100 ms | `early_success_leaves_a_timeout_open` |
 | 75091870054 | 301 ms | The same | `early_success_leaves_a_timeout_open_near_a_gap` |
 | 145109190069 | 1 s | The same | `success_in_a_tenth_of_a_timeout_leaves_it_open` |
+| 1508073300175 | 1 s | The same | `success_in_a_tenth_of_a_resent_timeout_leaves_it_open` |
 
 The seeds 435000001055, 48077410025 and 215770310089 have the same shape, by a reading of their traces: a timeout of 1 to 3 s with a server span of 100 ms. They are not frozen.
 

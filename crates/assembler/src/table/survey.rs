@@ -73,8 +73,8 @@ struct Survey<'a> {
     longest_logical_millis: u64,
     /// The last end of the spans that began before the lookback, and whether one of those is an error.
     old: Option<(u64, bool)>,
-    /// An error was due within a lookback of the forgotten spans, although it need not be as old as they are.
-    has_late_error: bool,
+    /// The first end of the errors that were due within a lookback of the forgotten spans. They need not be as old as those.
+    late_error_millis: Option<u64>,
     /// The first start of a span without a parent.
     root_millis: Option<u64>,
     /// How far the clock of one of its spans is ahead at least, if the trace [may be old](Findings::may_have_old_start) for that.
@@ -136,7 +136,7 @@ impl<'a> Survey<'a> {
             starts: [None; 2],
             longest_logical_millis: 0,
             old: None,
-            has_late_error: false,
+            late_error_millis: None,
             root_millis: None,
             ahead_millis: 0,
             services: Services::default(),
@@ -282,7 +282,8 @@ impl<'a> Survey<'a> {
             // Any span of a sampled trace may have been its trigger.
             is_error = self.row.class() == etg_table::Class::Sampled
                 || Facts::of(self.format, span.bytes, Some(rules)).is_some_and(|it| it.is_error);
-            self.has_late_error |= is_error;
+            let end_millis = is_error.then_some(end_nanos / 1_000_000);
+            self.late_error_millis = self.late_error_millis.into_iter().chain(end_millis).min();
             findings.has_old_error |=
                 is_error && is_old && (!is_long || end_nanos / 1_000_000 <= forgotten_millis);
         }
@@ -339,13 +340,28 @@ impl<'a> Survey<'a> {
             })
     }
 
+    /// Whether the [expired postings](super::expired) show all that the trace can have lost by an error which ended at `error_millis`.
+    /// That error is less than a lookback late, if its clock is not just behind, and the postings go back to the trace's start.
+    fn is_left_to_postings(&self, error_millis: u64) -> bool {
+        let (table, now_millis) = (self.window.table, self.origin.indexed_at_millis);
+        let looks_back_to =
+            now_millis.saturating_sub(self.lookback_millis).max(self.origin.forgotten_until_millis);
+        let kept_millis = table.expired_postings.millis_before(table.remembers_from);
+        let kept_from =
+            looks_back_to.max(table.forgotten_ahead_until_millis).saturating_sub(kept_millis);
+        table.expired_postings.kept_from().is_some()
+            && looks_back_to < error_millis
+            && self.findings.began_at_millis.is_some_and(|it| kept_from <= it)
+    }
+
     /// What was found, for the decision and for learning. A trace that was searched by its clues teaches nothing.
     fn finish(mut self) -> (Findings, Examined) {
         self.findings.has_old_start = self.has_old_start();
         // A span that is longer than the lookback explains the old start, and has a mark of its own.
         let is_marked_for_length = self.longest_logical_millis > self.lookback_millis
             && self.window.plan.settings.hold.is_some();
-        self.findings.has_old_error |= self.has_late_error && !is_marked_for_length;
+        let has_late_error = self.late_error_millis.is_some_and(|it| !self.is_left_to_postings(it));
+        self.findings.has_old_error |= has_late_error && !is_marked_for_length;
         self.findings.is_as_old_as_expired_postings |= self.findings.has_old_start
             && self.is_as_old_as_expired_postings()
             || self.is_as_old_by_its_own_clock();

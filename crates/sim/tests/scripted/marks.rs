@@ -100,6 +100,21 @@ fn an_error_that_is_delivered_late_is_marked_although_it_began_after_the_lost_sp
     assert!(marked(&record, DeliveredLate) == [0], "a trace lacks a span and has no mark");
 }
 
+/// The root has ended before the lookback, and enters with an error that is 10 s late. One trace had a span in between.
+#[test]
+fn an_error_that_is_less_than_a_lookback_late_marks_only_a_trace_that_has_lost_a_span() {
+    let step = || SdkSpan::new(Internal).child_of(0);
+    let root = SdkSpan::new(Server).ended_at(35.0).enters(0, 60.0);
+    let whole = vec![root, step().failed().ended_at(50.0).enters(0, 60.0)];
+    let partial = [whole.clone(), vec![step().enters(1, 35.0)]].concat();
+    let script = store().lookback_seconds(20.0).sdk_trace(&whole).sdk_trace(&partial);
+    let record = busy(script, 70).true_clocks().check();
+    assert_eq!(
+        (marked(&record, BeganBeforeLookback), record.counts.possibly_incomplete),
+        (vec![1], 1)
+    );
+}
+
 /// Its caller's clock is wrong, but that of the host that failed is right.
 #[test]
 fn a_healthy_span_from_a_clock_that_is_behind_marks_no_trace() {
