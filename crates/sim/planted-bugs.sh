@@ -924,6 +924,12 @@ for name in excuse-needs-no-confirming new-table-counts-as-exhaustive \
 done
 file=assembler/src/table/examining.rs
 plant expired-postings-are-not-looked-up enters_again_or_late 'findings.has_old_start' 'false'
+file=assembler/src/table/followed.rs plant no-trace-is-followed-through-a-takeover 'and_its_root_does_not a_takeover_hides_no_healthy' \
+    'may_leave_lookback || it.awaited() == Awaited::Parent' 'false'
+file=assembler/src/table/sampling.rs plant checkpoints-omit-unexamined-picks the_only_healthy_answer_survives \
+    'Arc::downgrade(&picked.keys)' 'Arc::downgrade(&Arc::from([]))'
+file=assembler/src/table/survey.rs plant postings-spare-no-delayed-error less_than_a_lookback_late \
+    'self.is_left_to_postings(it)' 'false'
 file=assembler/src/table/rare.rs
 plant an-example-gets-one-look far_from_its_call 'look.is_first' 'false'
 

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use crate::clues::Clue;
 use crate::outline::{Outline, Service};
 use crate::span::{SpanFacts, SpanId};
 
 /// The outlines of a trace's spans in any order, and the links among them.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Outlines {
     pub(crate) spans: Vec<Outline>,
     /// Each span to which a consumer within the trace links, with the [group](crate::outline::Entry::group) of that consumer.

@@ -12,6 +12,7 @@ use etg_store::{PartStatus, PartWriter};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::{Notify, mpsc, oneshot};
 
+use super::followed::Followed;
 use super::indexes::{Indexes, RowsSaved};
 use crate::Assembler;
 use crate::queues::Reply;
@@ -47,6 +48,7 @@ pub struct Stepped {
     pub plan: Arc<Plan>,
     pub rows: RowsSaved,
     pub looks: Vec<Look>,
+    pub followed: Followed,
     pub is_standby: bool,
 }
 

@@ -15,7 +15,7 @@
 //! - A group whose names have IDs in them gets a small share of that, and gives way to groups that have been quiet.
 //!   An example that finds no turn is dropped, and its stratum is taken up with a later one.
 //! - A [`Look`] stays until its answers are on their way into a part, or its blocks are gone. Checkpoints have the looks that
-//!   are left, and a new table takes the examples of the later blocks again. So no takeover or failed pull loses one.
+//!   are left and the sample's [unexamined](super::sampling::Unexamined) picks, and a new table takes the examples of the later blocks again. So no takeover or failed pull loses one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -124,10 +124,14 @@ impl RareTraces {
 
     /// Takes the traces with these `keys`, which the random sample has picked and could not pull.
     pub fn make_up_for(&mut self, keys: impl IntoIterator<Item = TraceKey>) {
+        let looks = self.looks_for(keys);
+        self.waiting.extend(looks);
+    }
+
+    fn looks_for(&self, keys: impl IntoIterator<Item = TraceKey>) -> Vec<Look> {
         let due = self.now.plus(self.reach_millis);
-        for TraceKey(key) in keys.into_iter().take(MISSED_MAX.saturating_sub(self.waiting.len())) {
-            self.waiting.insert(Look { due, key, is_first: true });
-        }
+        let keys = keys.into_iter().take(MISSED_MAX.saturating_sub(self.waiting.len()));
+        keys.map(|TraceKey(key)| Look { due, key, is_first: true }).collect()
     }
 
     /// Takes over the `looks` of a checkpoint.
@@ -141,9 +145,9 @@ impl RareTraces {
         self.resume(checkpoint.looks.iter().copied());
     }
 
-    /// The looks that have not ended.
-    pub fn left(&self) -> Vec<Look> {
-        self.waiting.iter().copied().collect()
+    /// The looks for a checkpoint: those that have not ended, and one for each of the sample's `unexamined` traces.
+    pub fn left(&self, unexamined: impl IntoIterator<Item = TraceKey>) -> Vec<Look> {
+        self.waiting.iter().copied().chain(self.looks_for(unexamined)).collect()
     }
 
     /// When it needs a window, even if the streams are quiet: to begin a look, or to store what one has found.

@@ -17,6 +17,7 @@ use etg_table::IndexKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::followed::Followed;
 use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::table_of;
 use crate::Assembler;
@@ -43,6 +44,7 @@ pub struct Saver<'a> {
     pub rows: RowsSaved,
     /// The looks that were left after that window.
     pub looks: Vec<Look>,
+    pub followed: Followed,
 }
 
 impl Saver<'_> {
@@ -95,6 +97,7 @@ impl Saver<'_> {
             pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
             unknown_before,
             looks: self.looks.clone(),
+            followed: self.followed.encode(),
             files: Vec::new(),
         };
         files.retain(|it| {

@@ -70,6 +70,11 @@ impl Wanted {
         self.keys
     }
 
+    /// The keys of each block in turn.
+    pub fn each_key(&self) -> impl Iterator<Item = TraceKey> {
+        self.blocks.values().flat_map(|it| &it.about.keys).copied()
+    }
+
     /// Takes out the blocks that are `chosen`, by their IDs and by when they had entered.
     pub fn take(&mut self, chosen: impl Fn(BlockId, LogicalTime) -> bool) -> Self {
         let blocks = BTreeMap::from_iter(

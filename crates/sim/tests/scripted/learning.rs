@@ -794,6 +794,16 @@ fn a_takeover_hides_no_healthy_answer_that_comes_over_a_lookback_after_its_call(
     assert_whole_or_marked(busy(script, 100).fault(75.0..76.0, Crash(Assembler(0))));
 }
 
+/// A root makes no example, so no look finds it.
+#[test]
+fn a_takeover_between_a_healthy_span_and_its_root_does_not_hide_that() {
+    let child = SdkSpan::new(Server).child_of(0).of_shared_endpoint().enters(0, 60.0);
+    let script = taught_by(|at| called(at, None)).lookback_seconds(100.0).nodes(1, 1);
+    let script = script.sdk_trace(&called(150.0, Some(158.0)));
+    let script = script.sdk_trace(&[SdkSpan::new(Server).enters(1, 80.0), child]);
+    assert_whole_or_marked(busy(script, 100).fault(70.0..71.0, Crash(Assembler(0))));
+}
+
 /// The caller's exporter is 20 s behind from the start, in healthy and in failing traces.
 #[test]
 fn a_caller_that_is_slow_from_the_start_is_not_taken_to_be_outside() {
