@@ -1273,3 +1273,7 @@ In `lab/checks/tests/features`, a cluster that refuses to start after an outage 
 `a_condition_keeps_the_whole_traces_that_have_had_such_a_span_lately` demanded that `--where` refuses 5,001 traces, although all matching ones are to be kept. `a_condition_keeps_more_traces_than_one_request_has` now demands that 56,000 reach the backend, each once. `one_trace_beyond_the_limit_is_refused` has the refusal at a million.
 
 The simulator's `a_kept_trace_is_exported_whole` no longer excuses late records that the limit has left out. `a_kept_trace_comes_once` counts their resent spans as a late record, and the new `a_resent_trace_repeats_no_span` compares both classes.
+
+## The turns of nine collectors
+
+`joining::six_machines_…` demanded one call to each of nine collectors within 15 s, although a round of them takes 20 s. It now looks at the 22 s before the first leaves, and demands of each over half of an equal share of the calls. An independent reading accepted that.

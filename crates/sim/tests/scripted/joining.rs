@@ -39,9 +39,13 @@ fn six_machines_join_one_by_one_and_leave_again_under_one_leader_and_no_node_is_
         (3..9).any(|id| is_asked(&record, id, 45.0..50.0)),
         "a new assembler should get a shard"
     );
-    let indexes =
-        |id| record.calls_of(CallKind::Index, 35.0..50.0).any(|it| it.to == Collector(id));
-    assert!((0..9).all(indexes));
+    // All nine are there from 29 to 54 s, and the work goes round them once in 20 s.
+    let calls = |id| {
+        record.calls_of(CallKind::Index, 32.0..54.0).filter(|it| it.to == Collector(id)).count()
+    };
+    let calls = Vec::from_iter((0..9).map(calls));
+    let equal_share = calls.iter().sum::<usize>() / 9;
+    assert!(calls.iter().all(|&it| it > equal_share / 2), "the shares are uneven: {calls:?}");
 }
 
 #[test]
