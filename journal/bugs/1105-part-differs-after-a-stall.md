@@ -1,6 +1,6 @@
 # 1105. A part that is made again has another digest
 
-**Status:** partly fixed
+**Status:** fixed where the input can tell. The rest is a [limit](../limits.md#what-no-design-can-fix)
 
 **Found by** the simulator.
 
@@ -24,3 +24,6 @@ The trace's start is now also compared with that lead taken off. A trace with ri
 Without the postings and the blocks of 20 s, both have the same bytes at the same time, and only the first trace has lost a span. Marking both fails `fast_clock_beside_damaged_tables`, and marking
 neither fails `marks::nor_does_a_second_clock_that_only_the_resent_root_has`, which is a known failure. The seed 389109190139 is the cost above: the trace began at 48.2 s, and a forgotten span from a fast clock had ended at 49.2 s. It is frozen as the known failure
 `clock_ahead_marks_a_whole_trace_beside_damaged_tables`. Only a second copy of the postings would decide both.
+
+Two more rules were weighed on paper. Marking any trace with a span that has ended after it entered passes the script, but not if the root is resent 3 s later, when it shows no lead at all.
+And the plans have the last end in each lost block, which could rule out that a span was there. But one fast clock in every block makes that true of no trace.

@@ -259,7 +259,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | 1102 | [Retention reads the same plans in every pass](1102-retention-rereads-plans.md) | fixed |
 | 1103 | [Span metrics wait for good for records that were given up](1103-counting-waits-for-a-gap.md) | fixed |
 | 1104 | [Two fresh seeds pass their limits on time](1104-two-delays-in-fresh-seeds.md) | partly fixed |
-| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | partly fixed |
+| 1105 | [A part that is made again has another digest](1105-part-differs-after-a-stall.md) | no fix is possible |
 | 1106 | [Output stands still while damaged tables are rebuilt again and again](1106-table-is-rebuilt-again-and-again.md) | fixed |
 | 1020 | [No trace opened on the page while the store was down](1020-no-trace-opens-without-the-store.md) | fixed |
 | 1021 | [A trace whose part was given up stayed on the page's lists](1021-given-up-trace-stays-listed.md) | fixed |
@@ -596,7 +596,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | SD6 | [An exporter reports a loss again after a restart](sd6-loss-is-reported-again-after-a-restart.md) | fixed |
 | NH5 | [After a rewind, span metrics skip the spans that stand where a file has lost its end](nh5-new-spans-at-counted-offsets.md) | fixed |
 | US14 | [`etg cat --since` omits traces whose clocks are ahead](us14-since-skips-clocks-that-are-ahead.md) | fixed |
-| SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | open |
+| SD7 | [A whole trace is held and marked if a timeout's only server span is short](sd7-short-server-span-leaves-a-timeout-open.md) | no fix is possible |
 |  | [A client counts as heard later than it was if the kernel's ticks lag](ticks-lag-behind-the-clock.md) | probably fixed |
 | NV1 | [An attempt that has panicked ends the wait for its retry](nv1-panic-passes-for-a-success.md) | fixed |
 | NV2 | [An attempt on a host whose clock is ahead ends the wait for its retry](nv2-first-attempt-with-a-fast-clock.md) | fixed |
@@ -632,4 +632,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | FE9, FE10 | [A steady sender that loses only some packets is not awaited to the end](fe9-one-way-cuts-of-a-steady-sender.md) | fixed for Collectors |
 | FE11 to FE19 | [Requests to keep that are never met, skipped files, needless holds and false halts](../check-of-early-sending-and-keeping.md#findings) | see the known issues |
 | | [A segment of a burst is fetched more than three times](segment-of-a-burst-is-fetched-again.md) | open |
-|  | [Three scripts fail with other latencies](other-latencies.md) | open |
+| FE16 | [A copy that is still empty passes for a truncated file](fe16-empty-copy-passes-for-truncated.md) | fixed |
+|  | [Three scripts fail with other latencies](other-latencies.md) | fixed |

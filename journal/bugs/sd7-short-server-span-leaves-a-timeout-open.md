@@ -23,6 +23,6 @@ Whatever releases the first without a mark does so to the second, which is parti
 | 145109190069 | 1 s | The same | `success_in_a_tenth_of_a_timeout_leaves_it_open` |
 | 1508073300175 | 1 s | The same | `success_in_a_tenth_of_a_resent_timeout_leaves_it_open` |
 
-The seeds 435000001055, 48077410025 and 215770310089 have the same shape, by a reading of their traces: a timeout of 1 to 3 s with a server span of 100 ms. They are not frozen.
+The seeds 435000001055, 48077410025, 215770310089 and 3238091340095 have the same shape, by a reading of their traces: a timeout of 1 to 3 s with a server span of 100 ms. They are not frozen.
 
 **Tests.** Those and the frozen `short_server_span_leaves_a_timeout_open` are known failures. `a_timeout_that_had_an_early_attempt_awaits_the_next_and_is_marked_without_it` demands the wait and the mark, and fails by the rule with which they pass.
