@@ -1,6 +1,6 @@
 # What is open
 
-In the order of harm, beyond the [known issues](../docs/known-issues.md), which name each open bug's test. The [list of bugs](bugs/README.md) has the causes.
+In the order of harm, beyond the [known issues](../docs/known-issues.md), whose [details](bugs/open.md) name each open bug's test. The [list of bugs](bugs/README.md) has the causes.
 
 1. **Wrong answers.** After the loss of a zone at 2M spans/s, one trace in 1.1 million had spans in a late record (1201). Its probable cause is [fixed](bugs/in3-queue-outlasts-its-fault.md), but that benchmark was not run again. Beside damaged tables, a mark can be left out (1105).
    The outside check's `partitions-gained` once had one wrong trace of 22, which was not explained ([the whole run](check-of-everything.md)).
