@@ -51,8 +51,10 @@ A drain already moves senders with their queues, and the planner and the other r
 | The same with this. That receiver had one Collector and not three, and stood aside after 15 s | 30 | 0% | 0 |
 | `target-slow-receiver --rate 250000 --seconds 66 --receivers 6 --round-robin` on ce759fd7, with threads starved for 20% of the time | 224 | 75% | 0 |
 | The same with this and another seed, and threads starved for 70% of the time | 73.5 | 75% | 0 |
+| With the two changes below and the first seed, and threads starved for 61% of the time | 67 | 48% | 0 |
 
-The lab's balancer now checks the slow receiver's readiness as the chart does. In that run the receiver stood aside only after about 20 s. By then requests timed out, so traces waited for their retries and were marked.
-Why it took so long was not traced. Two likely causes were removed afterwards, **and that is not measured**: any slow write had made another receiver count as unwell, and a reading that took seconds made all reports seem old.
+The lab's balancer now checks the slow receiver's readiness as the chart does. In the run of 73.5 s the receiver stood aside only after about 20 s. By then requests timed out, so traces waited for their retries and were marked.
+Two likely causes were then removed: any slow write had made another receiver count as unwell, and a reading that took seconds made all reports seem old.
+**It still takes about 17 s, and 18 requests time out or lose their connection.** That was not traced. The slow machine has to find the queue, store its report and read all reports at least twice, each at a twentieth of the speed, so a healthy node should probably decide instead.
 
 A receiver also stands aside only once a sender has a queue of 1.5 s. One that is slow without that delays traces by its own slowness, and stays. The simulator does not run any of this.
