@@ -23,6 +23,9 @@
 
 The last has another cause. Rows had grown from under 700 to 768 bytes, so those that the planner admitted no longer fitted. Passes go through the rows in the same order each time, and the least recently used is evicted. So a few rows too many make every row move in every pass.
 
+With all its nodes on one core, the workload's release takes 82 s of the 180 s that the test allows, and no assembler counts as silent. A takeover of 80,000 held traces takes 2.0 s at 64 MiB, and 0.6 s
+as three shards at 512 MiB. An optimised build from before had taken 3.2 and 0.9 s. These are single runs under different loads.
+
 ## Other options
 
 | Option | Judgement |
@@ -38,7 +41,7 @@ The last has another cause. Rows had grown from under 700 to 768 bytes, so those
 ## What stands in the way
 
 A window goes through its rows phase by phase, so each phase moves every row that does not fit. Only a step that takes a piece of the rows through all phases would cure that.
-A row of 768 bytes is more than the 700 that the planner counts on in large budgets too. That matters only when they have as many rows as they may.
+A row of 768 bytes is more than the 700 that the planner counts on in large budgets too. So an assembler of over about 80 MiB that has as many rows as it may is given about a tenth too many, and moves them all in each pass.
 
 ## A slow assembler is kept out
 
