@@ -1263,6 +1263,7 @@ A further independent check read d924dcaf's change to `an_error_trace_brings_the
 The new test is stricter about loss, as it compares the spans' IDs, where equal counts could hide a missing span behind a doubled one.
 It is **weaker about copies**: the old one demanded 5,010 spans, and the new one passes with 10,020, though only the spans that were exported before can have a reason to come again.
 The manual allows those copies, but the old test described a better product, in which the backend gets none without a fault. So this is a changed promise, and no replacement that is as strict. A bound on the number of copies would keep the rest of the old demand.
+The doubling has since been fixed for that case, and the test demands each of the 5,010 spans exactly once.
 
 ## A cluster that does not start again
 

@@ -42,7 +42,7 @@ A trace can also be exported in part. The limit may have left out its late recor
 | List those spans in the trace's record | Every lookup of a leaked trace would decode them all |
 | Note each such span in the index of late spans, under a key of its own | Chosen. It costs an element for each span that is treated unlike its trace, and only a request looks it up |
 
-A sampled trace whose late records were left out still has all its spans sent again if it fails, unless a request has resent them all before.
+A sampled trace whose late records were left out had all its spans sent again when it failed. Those elements now say which to send. It is still sent whole if it has over 32,768 spans, or if the oldest of those records has left the lookback, as its elements may then have expired.
 
 ## Two races
 
@@ -72,3 +72,8 @@ These are single runs of a development build on a folder, at 20,000 spans a seco
 A run at 100,000 spans a second says nothing about promptness: the machine was so overloaded that error traces waited over 30 s before any request, and 93 s in the end. All 2,001 traces were output once and without marks.
 Nothing was measured on a bucket under load.
 Without any request, functions of keeping, links and early pieces had 5 of 22,512 samples in a profile of all nodes, at 40,000 spans a second with 15% failing. That misses what the compiler has inlined.
+
+## Planted bugs
+
+The bugs of keeping, early pieces, tenants, routing, rotation and the senders' progress were run for the first time. Five older ones did not compile, and were ported. Two are caught by other tests than those that were named, or may be: `new-member-takes-the-lead` is, and `one-late-request-proves-nothing` now names a receiver's test that it was not run against.
+`a-new-leader-reads-no-requests` is **not caught**: in that script the poll of the bell finds the request before the first plan anyway.

@@ -1072,7 +1072,7 @@ plant only-connections-are-steady has_just_moved_to_another_receiver \
     'ids.iter().any(|it| self.was_steady(it, time))' 'self.was_steady(&ids[0], time)'
 plant every-sender-is-steady falls_idle_or_was_never_steady \
     'ids.iter().any(|it| self.was_steady(it, time))' 'true'
-file=receive/src/progress/mod.rs plant one-late-request-proves-nothing from_its_first_late_request_on \
+suite=etg_receive file=receive/src/progress/mod.rs plant one-late-request-proves-nothing from_its_first_old_request_on \
     'are_all_late || is_last_late' 'are_all_late'
 file=senders/src/model.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
     'it.is_explained && self.model.leave_failed_receivers()' 'false'
@@ -1088,7 +1088,7 @@ file=leader/src/event_loop.rs
 plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
     'self.assignment.lock().unwrap().set_team(team)' 'drop(team)'
 file=leader/src/leadership.rs
-plant new-member-takes-the-lead the_machines_that_began \
+plant new-member-takes-the-lead 'a_lost_machine_expires_and_comes_back the_first_standby_alone' \
     'team.rank(it.0.node) < rank' 'false'
 # Tenants.
 file=table/src/routing.rs plant late-records-have-no-tenant late_records_keep_the_tenant \

@@ -39,7 +39,7 @@ impl Routing {
         Self { tenant: tenant.clone(), exported_in, is_requested, ..Self::default() }
     }
 
-    /// Whether exporters lack spans of its late records. If it is sampled and then fails, all its spans are sent again.
+    /// Whether exporters lack spans of its late records.
     pub fn has_unsent_spans(&self) -> bool {
         self.unsent_late_at.is_some() && !self.has_resent_late
     }

@@ -34,7 +34,13 @@ impl Examiner<'_, '_> {
         let (doubts, notes, exception) = match &released.past {
             past if past.is_exported() => {
                 let notes = TraceNotes { is_late: true, ..past.routing.late_notes(past.export) };
-                (Doubts::default(), notes, Some(Exception::Unsent(class)))
+                let has_lost_some =
+                    past.routing.unsent_late_at < Some(self.window.table.searches_from);
+                (
+                    Doubts::default().with(Doubt::BeganBeforeLookback, has_lost_some),
+                    notes,
+                    Some(Exception::Unsent(class)),
+                )
             }
             Past { routing, .. } => {
                 let Unsent { doubts, began_at } = routing.unsent.unwrap_or_default();

@@ -131,10 +131,11 @@ fn a_fault_marks_a_kept_trace_although_its_last_entry_came_much_later() {
 /// The request for the last trace waits behind thousands, and its span is about to leave the lookback when it is made.
 #[test]
 fn the_lookback_stands_still_for_a_request_that_waits() {
-    let script = keeping().sdk_trace(&[at(10.0)]);
+    let script = keeping().bucket_takes(0.2).sdk_trace(&[at(10.0)]);
     let script = (0..150).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
-    let script = (0..9).fold(script, |it, n| it.keep(66.0, 1_000 + n * 5_000..6_000 + n * 5_000));
-    let record = script.keep(68.0, [0]).true_clocks().check();
+    let script = script.keep(60.0, 1_000..6_000).keep(62.0, 6_000..11_000);
+    let record = script.keep(65.0, [0]).true_clocks().check();
+    assert!(record.offered[0].read_at.as_secs() > 80, "the request has not waited");
     assert_eq!(sent(&record), [(0, Sampled, 1)]);
 }
 

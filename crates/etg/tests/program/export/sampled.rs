@@ -290,12 +290,10 @@ fn an_error_trace_brings_the_spans_that_the_limit_had_left_out_of_its_sampled_tr
     world.end_streams();
     up.succeeds();
     otlp::export(&world, &receiver, "grpc", "").succeeds();
-    let [stored, mut sent] =
+    let [stored, sent] =
         [stored(&world, ""), receiver.taken()].map(|it| sorted(it).remove(&trace_id(1)).unwrap());
     assert_eq!(stored.len(), 5_010);
-    assert!(sent.chunk_by(String::eq).all(|it| it.len() <= 2), "a span was sent three times");
-    sent.dedup();
-    assert!(sent == stored, "the backend lacks spans of the error trace");
+    assert!(sent == stored, "the backend has {} spans", sent.len());
 }
 
 #[test]
