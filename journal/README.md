@@ -184,6 +184,7 @@ was doing other work too. Every answer was right.
 - [A new shard](new-shard.md): it was slower than the table, which stays.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
 - [What the sale and the incident cost on a bucket](cost-of-the-incident.md): shorter waits than in version 14, and more CPU in the cluster.
+- [Why the incident takes more CPU than in version 14](the-incidents-profile.md): the rule for holding, a flat profile, and guesses that gained nothing.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
