@@ -343,7 +343,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | ST1 | [Stale copies of held traces fill the disk, and other traces are deleted for them](st1-stale-copies-fill-the-disk.md) | fixed |
 | ST2 | [A delayed span is dropped once a burst has pushed its trace out of the store](st2-delayed-span-after-retention.md) | fixed |
 | US3 | [`etg cat --checkpoint` in a pipe skips traces after Ctrl-C](us3-checkpoint-ahead-of-a-pipe.md) | fixed |
-| AS16 | [An assembler that stands in for many others exceeds its budget](as16-stand-in-exceeds-its-budget.md) | partly fixed |
+| AS16 | [An assembler that stands in for many others exceeds its budget](as16-stand-in-exceeds-its-budget.md) | fixed |
 | CO17 | [Copies of a file that lag made traces partial](co17-copies-that-lag.md) | fixed |
 | CO18 | [A copy that was 1 s behind was taken for truncated](co18-copy-that-is-behind-halts.md) | fixed |
 | NE1 | [`etg accept-gap` gave up parts that could be rebuilt](ne1-damaged-records-block-a-repair.md) | fixed |

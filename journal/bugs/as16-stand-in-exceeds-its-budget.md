@@ -1,6 +1,6 @@
 # AS16. An assembler that stands in for many others exceeds its budget
 
-**Status:** reduced by about 10 MiB, which is enough for the test with sixteen assemblers. Open for dozens in a backlog.
+**Status:** fixed, by a bound on the number of shards. The margin is small, and `--min-shards` overrides the bound.
 
 **Found by** an independent check of the assembly, and by `hold::an_assembler_that_stands_in_for_fifteen_keeps_the_smallest_budget`, which failed now and then on a busy machine.
 
@@ -32,7 +32,7 @@ A later profile of the backlog had 20 MiB in the calls and excerpts of open wind
 
 **Cost.** With many shards and a small budget, quick shards wait sooner for slow ones. A few allocations for each step, and a comparison of two plans for each call. It was not timed.
 
-**What remains.** The backlog with 48 still exceeds the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once.
+**What remained.** The backlog with 48 still exceeded the budget, and one with 24 took 73 MiB. With 48, the first profile also had SQLite's connections (4.2 MiB), the leader's waiting calls (5 MiB), each table's listed blocks (3.5 MiB) and its groups of holds (2 MiB). None of those is divided among the tables. The program's resident code took another 15 to 30 MiB. A whole fix must bound the tables that are open at once.
 
 **Tests.** `the_filter_does_not_grow_as_rows_pass_through_the_database` and the planner's `dozens_of_shards_run_ahead_only_if_the_budget_has_room_for_their_calls` fail without their fixes. Only the test of the program above covers the other changes.
 
@@ -42,3 +42,8 @@ A later profile of the backlog had 20 MiB in the calls and excerpts of open wind
 - Runs took up to 96 s on a busy machine, and may take 180. A batch has at least 1,024 rows, which do not fit so small a table, so each pass over it fetched them all from the database. Three passes now skip the rows that do not concern them. Side by side, runs took 43 to 48 s in place of 58 to 60.
 
 Neither change has a test that always fails without it.
+
+**The bound.** The planner now makes no more shards than one assembler has the memory for: 16 with 64MiB, and one more for each further 2 MiB. That is 228 by default. Any further assemblers are spares, so more than 16 of 64MiB add no capacity.
+
+In a release build on a busy machine, the backlog with 48 assemblers then took 60.6 and 60.5 MiB, against 65.5 before. The build that the tests use has more code, and took 64.7.
+Sharing the entries of listed blocks among the tables would save about another 1.5 MiB, by calculation. The check is `AS16` in `lab/checks`, which failed before.
