@@ -1278,3 +1278,7 @@ The simulator's `a_kept_trace_is_exported_whole` no longer excuses late records 
 ## The turns of nine collectors
 
 `joining::six_machines_…` demanded one call to each of nine collectors within 15 s, although a round of them takes 20 s. It now looks at the 22 s before the first leaves, and demands of each over half of an equal share of the calls. An independent reading accepted that.
+
+## A file that is put back
+
+`a_file_that_is_put_back_is_read_on` moved a stream's file away, and waited for its loss to be recorded. To record that was [bug FE15](bugs/fe15-away-file-and-cancelled-look.md), and the stream now waits. So the test makes an empty file in its place, which has the loss recorded, and demands the same as before.

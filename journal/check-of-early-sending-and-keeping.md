@@ -19,7 +19,7 @@ The machine had 32 cores and a load average of 75 to 155. So a long wait counts 
 
 FE11 and FE12 [are fixed](keeping-by-id.md#two-races). So is FE19: saving a segment that had begun to expire carried out the removals of expired rows, which the counts then lost twice.
 
-FE18's plans show that indexing lags, from a collector's restart on. FE11 to FE13 came from reading the code, and each passes without its trigger. `etg show` named FE14's cause in `time-split`. Elsewhere that cause is inferred from waits that are just a hold long.
+FE15 and a part of FE18 [are fixed](bugs/fe15-away-file-and-cancelled-look.md). FE18's plans show that indexing lags, from a collector's restart on. FE11 to FE13 came from reading the code, and each passes without its trigger. `etg show` named FE14's cause in `time-split`. Elsewhere that cause is inferred from waits that are just a hold long.
 
 **Wrong guesses.** One copy of an old request does not set off FE17, and its trigger was not isolated. The check's senders name no SDK, and send copies through each other's connections, which real ones do not. So the rule may work as documented, and the check be at fault.
 In `planner/src/overdue.rs`, a Collector counts as stuck only while it has been unheard for 12 to 20 s, on a clock that can jump. But a pause of all collectors across that time left every trace whole (`steady.py second=stall`).

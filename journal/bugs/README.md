@@ -633,4 +633,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | FE11 to FE19 | [Requests to keep that are never met, skipped files, needless holds and false halts](../check-of-early-sending-and-keeping.md#findings) | see the known issues |
 | | [A segment of a burst is fetched more than three times](segment-of-a-burst-is-fetched-again.md) | open |
 | FE16 | [A copy that is still empty passes for a truncated file](fe16-empty-copy-passes-for-truncated.md) | fixed |
+| FE15, FE18 | [A file that is away is no outage, and a restarted collector never finds its files](fe15-away-file-and-cancelled-look.md) | partly fixed |
 |  | [Three scripts fail with other latencies](other-latencies.md) | fixed |

@@ -22,7 +22,6 @@ None is known.
 
 Most of these take no fault. Spans that come after the output become late records.
 
-- If a stream's only file is moved out of its folder for a while, that does not count as an outage. The cluster halts, or traces are released without the spans that producers retry. At a store's first start they have no mark. The checks `first-start-late`, `producer-rests-file` and `away=file` show it. ([FE15](../check-of-early-sending-and-keeping.md#findings))
 - With `--reach` in lines, traces that are a few reaches away from a skipped record can get `near_gap` in a backlog. After outages or changes of the settings, `etg verify` can call a store wrong for a marked trace that has lost spans to the lookback. ([The runs](../check-of-early-sending-and-keeping.md#the-whole-check))
 - An error trace that takes spans from [its sampled output](../../crates/policy/README.md) is marked `began_before_lookback` even if it is whole. ([PO17](po17-sampled-job-fails-later.md))
 - With `--reach` in lines, unevenly trimmed partitions can leave traces partial if none of their starts, offsets and ends are level and they have transactions or records of several lines. These have no test.
@@ -131,7 +130,7 @@ Traces stay whole in all of these.
 | So does a Collector on a slow link of its own. The page shows the traces meanwhile | | NR3 |
 | After one upload is broken off, all traces of that connection wait up to 25 s, also those that begin later | | X41 |
 
-- On a bucket of 100 ms with nodes of 64MiB, the cluster can fall behind for as long as the traffic lasts, and traces have waited two minutes. The check `time-slow-bucket` shows it. ([FE18](../check-of-early-sending-and-keeping.md#findings))
+- On a bucket of 100 ms, storing a revision of the map of files takes so long that it counts as an outage of the streams, and traces have waited 53 s. The check `time-slow-bucket` shows it. ([FE18](fe15-away-file-and-cancelled-look.md#what-remains))
 - With senders that export every few seconds and name no SDK in their `User-Agent`, all traces now and then wait up to 20 s without any fault, for "a sender whose spans arrive later than usual". ([FE17](../check-of-early-sending-and-keeping.md#findings))
 - If a sender's link loses packets, and its receiver has no other sender without losses, all traces can wait 75 s. This has no test.
 - On a busy machine, `etg status` has said `backlog` long after a fault. The check `bucket-brownout` shows that, and is not yet listed as an expected failure.

@@ -4,6 +4,7 @@
 //! folder (`listing`), finds the known files in it (`locating`), and revises the map if they have rotated (`revising`). Any other
 //! node fetches the map when a read fails (`tracking`). The planner knows only the streams' offsets, which jump between two files.
 
+mod absence;
 mod content;
 mod copies;
 mod first_time;
@@ -67,7 +68,7 @@ pub struct Files {
     follow: bool,
     /// Set in a collector that follows the files, and so stores their rotations.
     ending: Option<Ending>,
-    tracker: tokio::sync::Mutex<Tracker>,
+    tracker: Arc<tokio::sync::Mutex<Tracker>>,
     /// What the last look has found.
     view: Mutex<Option<Arc<View>>>,
     /// The greatest end that each stream was seen to have, and how far it is synced. Only that end tells a truncated file from a
@@ -102,7 +103,7 @@ impl Files {
     /// Otherwise it ends where its file is first seen to end.
     pub fn of(folder: &Path, set: FileSet, follow: bool) -> Self {
         let (view, ends, suspects) = Default::default();
-        let tracker = Tracker::new(folder, set.clone(), follow).into();
+        let tracker = Arc::new(Tracker::new(folder, set.clone(), follow).into());
         Self { folder: folder.into(), set, follow, ending: None, tracker, view, ends, suspects }
     }
 
@@ -115,7 +116,8 @@ impl Files {
     /// Makes it [adopt](Self::adopt) no rotation, truncation or new file, although it follows the files.
     #[must_use]
     pub fn without_new_files(self) -> Self {
-        Self { tracker: Tracker::new(&self.folder, self.set.clone(), false).into(), ..self }
+        let tracker = Arc::new(Tracker::new(&self.folder, self.set.clone(), false).into());
+        Self { tracker, ..self }
     }
 
     /// Fails unless the folder fits the store. If it `stores`, the folder becomes the one whose rotations are followed.
@@ -139,15 +141,26 @@ impl Files {
     }
 
     async fn look(&self, purpose: Purpose, in_doubt: bool) -> Result<Arc<View>, SourceError> {
-        let mut tracker = self.tracker.lock().await;
-        let mut looked = tracker.look(purpose, in_doubt).await;
-        for _ in 1..LOOKS_MAX {
-            if !matches!(&looked, Err(LookError::Folder(it)) if it.kind() == io::ErrorKind::Interrupted)
-            {
-                break;
+        let mut tracker = self.tracker.clone().lock_owned().await;
+        let looking = async move {
+            let mut looked = tracker.look(purpose, in_doubt).await;
+            for _ in 1..LOOKS_MAX {
+                if !matches!(&looked, Err(LookError::Folder(it)) if it.kind() == io::ErrorKind::Interrupted)
+                {
+                    break;
+                }
+                looked = tracker.look(purpose, in_doubt).await;
             }
-            looked = tracker.look(purpose, in_doubt).await;
-        }
+            looked
+        };
+        // A look may take more requests to the store than any caller waits for. As a task it outlives its caller, and so serves the next.
+        let looked = match self.set.catalog {
+            None => looking.await,
+            Some(_) => match tokio::spawn(looking).await {
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                looked => looked.map_err(io::Error::from)?,
+            },
+        };
         let view = Arc::new(looked.map_err(|error| match error {
             LookError::Folder(error) => error.into(),
             LookError::Source(error) => error,

@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{FileMap, RestartPoint, StreamPlan};
-use etg_source::{Catalog, Change, Ending, FileSet, Files, Source, SourceError};
-use etg_stream::{Cursor, StreamId};
+use etg_source::{Catalog, Change, Ending, FileSet, Files, Naming, Source, SourceError};
+use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
+use futures::StreamExt;
 use tempfile::TempDir;
 
 const LINE: &str = "a|1|1|0|9|svc|op|h|error=1\n";
@@ -473,5 +474,101 @@ async fn a_file_that_is_behind_its_copy_from_the_start_is_not_taken_for_truncate
         let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
         let ends = files.ends(&[StreamId(0)]).await.unwrap();
         assert_eq!(site.start().await.unwrap(), [["a.log"]], "{ends:?}");
+    }
+}
+
+fn collector(site: &Site) -> Files {
+    Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never)
+}
+
+async fn end_of_first(collector: &Files) -> Result<StreamEnd, SourceError> {
+    collector.ends(&[StreamId(0)]).await.unwrap().ends.remove(0)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_whose_file_is_away_is_unavailable_until_that_is_back() {
+    for (line, rotations) in [("", 0), (LINE, 0), (LINE, 1)] {
+        let site = Site::with_line(&["a.log", "b.log"], true, line).await;
+        rotate(&site, &["a.log.1"][..rotations]);
+        let (collector, elsewhere) = (collector(&site), TempDir::new().unwrap());
+        let (end, before) = (end_of_first(&collector).await.unwrap(), site.start().await.unwrap());
+        let (path, away) = (site.folder.path().join("a.log"), elsewhere.path().join("away"));
+        fs::rename(&path, &away).unwrap();
+        site.write("c.log", &LINE.replace('a', "c"));
+        for _ in 0..2 {
+            let ends = collector.ends(&[StreamId(0), StreamId(1)]).await.unwrap().ends;
+            assert!(matches!(ends[..], [Err(SourceError::Unavailable(_)), Ok(_)]), "{ends:?}");
+            tokio::time::advance(Duration::from_secs(3_600)).await;
+        }
+        let from = Cursor::at(end.offset.saturating_sub(1));
+        let interval = [Interval { stream: StreamId(0), from, until: end }];
+        let error = collector.open(&interval, 0).next().await.unwrap().1.err();
+        assert!(line.is_empty() || matches!(error, Some(SourceError::Unavailable(_))), "{error:?}");
+        fs::rename(&away, &path).unwrap();
+        assert_eq!(end_of_first(&collector).await, Ok(end));
+        assert_eq!(site.start().await.unwrap()[0], before[0]);
+    }
+}
+
+/// As with logrotate's `nocreate`, no successor is made. Another collector than the one that saw the renaming finds the file gone.
+#[tokio::test(start_paused = true)]
+async fn a_rotated_file_is_needed_until_a_collector_has_seen_that_and_is_not_awaited_then() {
+    let site = Site::new(&["a.log"], true).await;
+    site.rename("a.log", "a.log.1");
+    let path = site.folder.path().join("a.log.1");
+    fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    for is_needed in [true, false] {
+        let files = collector(&site).inventory().await.unwrap();
+        let holding = files.holdings().next().unwrap();
+        assert_eq!(files.is_needed(&holding, LINE.len() as u64, true), is_needed);
+        end_of_first(&collector(&site)).await.unwrap();
+    }
+    fs::remove_file(path).unwrap();
+    end_of_first(&collector(&site)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_file_of_a_pattern_is_awaited_only_if_it_is_needed_and_only_for_a_while() {
+    for (lines, is_needed) in [(1, false), (2, true)] {
+        let mut site = Site::with_line(&["a.log"], true, &LINE.repeat(lines)).await;
+        site.set.naming = Naming::of_pattern("*.log").unwrap();
+        fs::remove_file(site.folder.path().join("a.log")).unwrap();
+        let collector = collector(&site);
+        assert_eq!(end_of_first(&collector).await.is_err(), is_needed);
+        tokio::time::advance(Duration::from_secs(30)).await;
+        end_of_first(&collector).await.unwrap();
+    }
+}
+
+/// A store in which the search for the newest plan takes 2 s.
+struct SlowPlans(Arc<dyn Catalog>);
+
+#[async_trait]
+impl Catalog for SlowPlans {
+    async fn newest(&self, known: u64) -> Result<Option<FileMap>, SourceError> {
+        self.0.newest(known).await
+    }
+
+    async fn propose(&self, map: &FileMap) -> Result<(), SourceError> {
+        self.0.propose(map).await
+    }
+
+    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        self.0.planned().await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_collector_gets_to_read_although_each_caller_gives_up_before_the_store_has_answered()
+{
+    let mut site = Site::new(&["a.log"], true).await;
+    site.set.catalog = Some(Arc::new(SlowPlans(site.set.catalog.take().unwrap())));
+    let (collector, until) = (collector(&site), StreamEnd::at(LINE.len() as u64));
+    let interval = [Interval { stream: StreamId(0), from: Cursor::default(), until }];
+    for is_answered in [false, false, true] {
+        let mut readers = collector.open(&interval, 0);
+        let opened = tokio::time::timeout(Duration::from_millis(900), readers.next()).await;
+        assert_eq!(opened.is_ok_and(|it| it.unwrap().1.is_ok()), is_answered);
     }
 }

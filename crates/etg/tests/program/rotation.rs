@@ -267,6 +267,7 @@ fn a_file_that_is_put_back_is_read_on() {
     world.append(0, failing(1));
     world.await_traces(&mut up, 1);
     fs::rename(world.stream(0), world.path("away")).unwrap();
+    File::create(world.stream(0)).unwrap();
     world.await_status("the loss", |it| it["streams"][0]["position"] == 2);
     world.kill_everything();
     fs::rename(world.path("away"), world.stream(0)).unwrap();

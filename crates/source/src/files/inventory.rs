@@ -7,6 +7,7 @@ use std::sync::Arc;
 use etg_core::{Extent, FileMap, Gap, Gaps, Usage};
 use etg_stream::{Cursor, Offset, StreamId};
 
+use super::absence::has_no_successor;
 use super::listing::{Entry, IDLE_MIN};
 use super::view::View;
 use crate::source::{Change, SourceError};
@@ -64,9 +65,12 @@ impl Inventory {
     /// Whether the file of `holding` must stay, if its stream is `needed_from` there on. So must one that may still be written to.
     pub fn is_needed(&self, holding: &Holding, needed_from: Offset, is_timed: bool) -> bool {
         // A cluster has yet to see a file end that is closed only here.
-        let is_open = holding.extent.end.is_none()
-            || holding.extent.file.is_some_and(|it| self.0.stored_open.contains(&it));
-        let is_live = holding.name() == self.map().streams[holding.stream.index()].name;
+        let stored = holding.extent.file.and_then(|it| self.0.stored_open.get(&it));
+        let is_open = holding.extent.end.is_none() || stored.is_some();
+        let chain = &self.map().streams[holding.stream.index()];
+        // A cluster would wait for a file whose renaming it has not seen.
+        let is_live = holding.name() == chain.name
+            || stored.is_some_and(|it| has_no_successor(chain, it, &self.0.listing));
         needed_from < holding.extent.offset_of(holding.bytes().end)
             || is_open && (is_live || !is_timed)
             || is_timed && holding.entry.idle_time() < IDLE_MIN

@@ -15,6 +15,7 @@ use std::io;
 use etg_core::{Extent, FileChain, FileId, FileMap, KnownFile, Sample, StreamPlan, Usage};
 use etg_span::Format;
 
+use super::absence::{Absences, has_no_successor};
 use super::content::{self, ends_whole, first_byte, has_all, head, padding};
 use super::copies::{CopyWatch, Likeness};
 use super::generations;
@@ -37,9 +38,10 @@ pub struct Revising<'a> {
     pub planned: &'a [StreamPlan],
     /// Whether the reach is in time.
     pub is_timed: bool,
+    pub absences: &'a Absences,
     pub map: FileMap,
     pub found: Locations,
-    /// Whether `map` must be stored. A file's new name alone is no reason.
+    /// Whether `map` must be stored. A file's new name alone is a reason only if it shows that the file is not awaited once it is gone.
     pub has_changed: bool,
     /// The files that have no extent yet, but may get one.
     pub awaited: Vec<String>,
@@ -63,6 +65,10 @@ impl<'a> Revising<'a> {
         for (id, Located { entry, is_intact }) in self.found.files.clone() {
             let begun_nanos = self.begun_nanos(&entry);
             let is_rotated = !self.is_timed && !is_stream(&self.map, &entry.name);
+            let known = &self.map.files[&id];
+            self.has_changed |= self.is_timed
+                && known.usage == Usage::Open
+                && !self.listing.entries.contains_key(&known.name);
             let file = self.file_mut(id);
             file.name.clone_from(&entry.name);
             file.begun_nanos = file.begun_nanos.or(begun_nanos.filter(|_| file.inode.is_none()));
@@ -286,7 +292,7 @@ impl<'a> Revising<'a> {
         self.family_of(name).is_some_and(|it| it.1 == Rank::Live)
     }
 
-    /// Closes the open extent of `stream` if its file was truncated or is gone, and records that lines may be lost.
+    /// Closes the open extent of `stream` if its file was truncated, or is gone and not awaited, and records that lines may be lost.
     fn close_if_lost(&mut self, stream: usize) -> io::Result<()> {
         let Some((extent, id)) = self.map.streams[stream].open_extent() else { return Ok(()) };
         let mut may_have_lost = self.found.truncated.contains(&id);
@@ -303,6 +309,16 @@ impl<'a> Revising<'a> {
             let known_end = sampled.fold(indexed, Ord::max);
             may_have_lost |=
                 planned.map_or(0, |it| it.needed_from.offset).max(extent.offset) < known_end;
+            let (chain, file) = (&self.map.streams[stream], &self.map.files[&id]);
+            // Nobody knows what a file has gained that was empty at the last look.
+            let is_needed = may_have_lost || file.samples.is_empty();
+            let has_ended = planned.is_some_and(|it| it.indexed.has_ended());
+            if has_no_successor(chain, file, self.listing)
+                && !self.found.truncated.contains(&id)
+                && self.absences.awaits(id, &file.name, is_needed, has_ended)
+            {
+                return Ok(());
+            }
             // A file that was rotated and compressed while it was open may have gained lines, and so may its successors.
             let name = self.map.streams[stream].name.clone();
             may_have_lost |= self.listing.compressed_rotations(&name).next().is_some();
@@ -386,7 +402,9 @@ impl<'a> Revising<'a> {
     /// the file `is_over`, that must be the end of a line or record.
     fn close(&mut self, stream: usize, is_over: bool) -> io::Result<bool> {
         let Some((_, id)) = self.map.streams[stream].open_extent() else { return Ok(true) };
-        let (file, length) = self.found.files[&id].entry.open()?;
+        // A file that is open and not found is awaited.
+        let Some(Located { entry, .. }) = self.found.files.get(&id) else { return Ok(false) };
+        let (file, length) = entry.open()?;
         if self.map.files[&id].samples.is_empty() {
             self.take_samples(id, &file, length)?;
         }

@@ -9,6 +9,7 @@ use async_trait::async_trait;
 use etg_core::{FileChain, FileId, FileMap, Sample, StreamPlan, Usage};
 use etg_span::Format;
 
+use super::absence::Absences;
 use super::content::{has_all, sample};
 use super::copies::CopyWatch;
 use super::listing::{Listing, Scope, changing};
@@ -99,6 +100,7 @@ pub struct Tracker {
     /// The last bytes that this node has seen of each open file.
     seen: Sightings,
     copies: CopyWatch,
+    absences: Absences,
     /// What the last look has found.
     last: Option<(Listing, Locations)>,
     /// The revision, and its files that the last look has not found.
@@ -116,6 +118,8 @@ impl Tracker {
             .iter()
             .filter(is_within)
             .filter(|it| it.contains('/') || !set.naming.matches(it));
+        let has_fixed_names = follow && set.naming.pattern().is_none();
+        let lasting = if has_fixed_names { set.names.clone() } else { Vec::new() };
         Self {
             folder: folder.into(),
             named: named.flat_map(|it| [it.clone(), format!("{it}.done")]).collect(),
@@ -125,6 +129,7 @@ impl Tracker {
             planned: None,
             seen: Sightings::new(),
             copies: CopyWatch::default(),
+            absences: Absences::new(lasting),
             last: None,
             lost: Default::default(),
         }
@@ -235,6 +240,8 @@ impl Tracker {
             .iter()
             .filter(|(id, it)| it.usage == Usage::Open && !found.files.contains_key(id));
         let lost = (map.revision, BTreeSet::from_iter(lost.map(|it| *it.0)));
+        // Only collectors that follow the files could end a wait.
+        self.absences.note(lost.1.iter().copied().filter(|_| self.follow));
         if std::mem::replace(&mut self.lost, lost) != self.lost
             && !self.lost.1.is_empty()
             && is_home
@@ -262,6 +269,7 @@ impl Tracker {
             listing: &listing,
             planned: self.planned.as_deref().unwrap_or_default(),
             is_timed: *is_timed,
+            absences: &self.absences,
             map: FileMap { folder_inode: listing.folder_inode, ..map },
             found,
             has_changed: revises && !is_home,
@@ -293,8 +301,8 @@ impl Tracker {
         let Revising { map, found, has_changed, awaited, awaits_truncation, .. } = next;
         // While a copy is fresh, its original may have bytes that are about to be lost, of which no sample may be stored.
         let is_revised = has_changed && !(awaits_truncation && is_home);
-        let stored_open =
-            self.stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1)).collect();
+        let stored_open = self.stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1));
+        let stored_open = stored_open.map(|id| (id, self.stored.files[&id].clone())).collect();
         Ok((
             View { map, found, listing, is_home, stored_open, awaited, awaits_truncation },
             is_revised,

@@ -1,11 +1,12 @@
 //! What one look at the folder has found.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io;
 
-use etg_core::{FileChain, FileId, FileMap, Usage};
+use etg_core::{FileChain, FileId, FileMap, KnownFile, Usage};
 use etg_stream::{Offset, StreamId};
 
+use super::absence::has_no_successor;
 use super::listing::Listing;
 use super::locating::{Located, Locations};
 use crate::source::{Change, SourceError};
@@ -20,7 +21,7 @@ pub struct View {
     /// Whether this is the folder whose rotations the map follows, and not a copy.
     pub is_home: bool,
     /// The files that are open in the stored map, from which `map` may differ.
-    pub stored_open: BTreeSet<FileId>,
+    pub stored_open: BTreeMap<FileId, KnownFile>,
     /// The files that have no extent yet, but may get one.
     pub awaited: Vec<String>,
     /// Whether one of those is a fresh copy of an open file. `map` is then not stored, and no end may be reported.
@@ -45,15 +46,15 @@ impl View {
             .any(|id| self.map.files.get(id).is_some_and(|it| it.usage == Usage::Open))
     }
 
-    /// A file that is merely not there may be on another machine, or not be mounted yet.
+    /// A file that is merely not there may be on another machine, not be mounted yet, or be away for a while.
     pub fn located(&self, chain: &FileChain, id: FileId) -> Result<&Located, SourceError> {
         self.found.files.get(&id).ok_or_else(|| {
-            match chain.has_rotated() || self.found.truncated.contains(&id) {
-                true => Change::Vanished.into(),
-                false => {
-                    io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
-                }
+            let file = &self.map.files[&id];
+            let is_away = file.usage == Usage::Open && has_no_successor(chain, file, &self.listing);
+            if chain.has_rotated() && !is_away || self.found.truncated.contains(&id) {
+                return Change::Vanished.into();
             }
+            io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
         })
     }
 
