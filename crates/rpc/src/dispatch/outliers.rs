@@ -4,7 +4,8 @@
 //! probes, and so never becomes a suspect. An *outlier* is asked last for a while instead. The others then read its blocks again,
 //! so a wrong guess costs some CPU and never an answer. These rules keep that rare:
 //!
-//! - A call is *late* only if it takes several times as long as is usual for the others. When all are slow, none is late.
+//! - A call is *late* only if it takes several times as long as is usual for the others. When all are slow, none is late:
+//!   the cluster is then behind, and to read blocks again would put it further behind.
 //! - Most of the others must have had calls lately. One large block among light traffic says nothing about its collector.
 //! - Calls must be late for some seconds. One that stalls counts no more than a few that are a little late.
 //! - Only a third of the collectors are outliers at a time.
@@ -16,6 +17,8 @@ use tokio::time::Instant;
 const LATE_FACTOR: u32 = 3;
 /// Traces do not notice a call that takes less than this, whatever is usual.
 const LATE_MIN: Duration = Duration::from_millis(40);
+/// The others are slow too if they usually take longer than this.
+const USUAL_MAX: Duration = Duration::from_millis(150);
 /// A call adds at most this to its collector's arrears, and each second forgives as much.
 const EXCESS_MAX: Duration = Duration::from_millis(200);
 /// An outlier has arrears of this much, and has had some for the second time.
@@ -87,7 +90,9 @@ impl Outliers {
         let mut times = Vec::from_iter(recent.map(|it| it.0));
         times.sort_unstable();
         match times.get(times.len() / 2).filter(|_| 2 * times.len() >= self.0.len()) {
-            Some(&usual) if took >= usual * LATE_FACTOR => EXCESS_MAX.min(took - usual),
+            Some(&usual) if usual <= USUAL_MAX && took >= usual * LATE_FACTOR => {
+                EXCESS_MAX.min(took - usual)
+            }
             _ => Duration::ZERO,
         }
     }
@@ -122,10 +127,7 @@ mod tests {
     async fn none_is_avoided_for_a_stall_or_a_lone_load_or_when_all_are_slow() {
         assert_eq!(found(|node, at| Some(if (node, at) == (2, 5) { 5_000 } else { 10 })).await, []);
         assert_eq!(found(|node, at| (node == 2 || at == 0).then_some(10 + 90 * at)).await, []);
-        assert_eq!(
-            found(|node, at| Some(if at < 5 { 10 } else { 300 + 60 * node as u64 })).await,
-            []
-        );
+        assert_eq!(found(|node, at| Some(if at < 5 { 10 } else { 300 << node })).await, []);
     }
 
     #[tokio::test(start_paused = true)]
