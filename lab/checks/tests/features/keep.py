@@ -4,6 +4,7 @@ A request that was confirmed must be met. One that has failed may be. With `drop
 """
 
 import http.client
+import os
 import random
 import re
 import subprocess
@@ -15,7 +16,7 @@ from functools import partial
 
 from connectors.common import HOME, start
 from harness import ETG, attributes, background, field, listens, now, option, say, until
-from joined import STORE
+from joined import FLAKY, STORE
 from record import Span, Trace, parse
 from stage import EXPORTER_FAILS, Stage
 
@@ -32,7 +33,8 @@ POLICIES = """policies:
 
 def keep(*words: str) -> subprocess.CompletedProcess[str]:
     began = now()
-    done = subprocess.run([ETG, "keep", "--store", STORE, *words], capture_output=True, text=True, stdin=subprocess.DEVNULL)
+    command = [ETG, "keep", "--store", STORE, *words]
+    done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL, env=os.environ | FLAKY)
     durations.append(now() - began)
     return done
 
@@ -184,7 +186,7 @@ stage = Stage(settings, ["--early"] * option("early", 0))
 record, allowed, wanted, askers = stage.record, set[str](), list[Trace](), list[threading.Thread]()
 shapes, customers, linked_by = dict[str, str](), dict[str, int](), dict[str, str]()
 confirmed_at, sampled_at, durations = dict[str, float](), dict[str, float](), list[float]()
-start(ETG, "query", "--store", STORE, "--listen", f"127.0.0.1:{PAGE}", log="page.log")
+start(ETG, "query", "--store", STORE, "--listen", f"127.0.0.1:{PAGE}", log="page.log", env=FLAKY)
 until(lambda: listens(PAGE), 60)
 background(follow_sampled)
 stage.after(1, ask_for_wanted)
