@@ -21,6 +21,8 @@ use crate::{allocator, log, terminal};
 
 /// While the process is well below this size, it keeps the buffers that it frees. Fresh pages would take much of its time.
 const REUSED_MEMORY_BYTES: u64 = 384 << 20;
+/// The same for Kafka. Its batches are small, and the pieces of a giant trace would leave holes in the heap.
+const REUSED_MEMORY_BYTES_OF_KAFKA: u64 = 256 << 20;
 const TIMEOUT_DEFAULT: Duration = Duration::from_secs(30);
 /// Stands for a timeout of 0 in the environment, which means none.
 const TIMEOUT_MAX: Duration = Duration::from_secs(86_400);
@@ -255,7 +257,11 @@ pub async fn run(command: Command) -> Result<()> {
     if let Command::Kafka(KafkaArgs { shares, .. }) | Command::Otlp(OtlpArgs { shares, .. }) =
         &command
     {
-        tokio::spawn(allocator::keep_within(REUSED_MEMORY_BYTES.min(shares.memory)));
+        let reused_bytes = match command {
+            Command::Kafka(_) => REUSED_MEMORY_BYTES_OF_KAFKA,
+            _ => REUSED_MEMORY_BYTES,
+        };
+        tokio::spawn(allocator::keep_within(reused_bytes.min(shares.memory)));
     }
     log::start("export".into());
     supervised::die_with_supervisor()?;
