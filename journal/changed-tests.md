@@ -1282,3 +1282,8 @@ The simulator's `a_kept_trace_is_exported_whole` no longer excuses late records 
 ## A file that is put back
 
 `a_file_that_is_put_back_is_read_on` moved a stream's file away, and waited for its loss to be recorded. To record that was [bug FE15](bugs/fe15-away-file-and-cancelled-look.md), and the stream now waits. So the test makes an empty file in its place, which has the loss recorded, and demands the same as before.
+
+## A record that was expected to be skipped
+
+`a_long_record_may_have_a_million_spans_but_not_as_many_errors` demanded the loss of [bug 901](bugs/901-long-record-loses-its-spans.md): one trace, where the input has 500,001 failing ones.
+It now demands all of them, within the same budget, and is named `…_and_half_as_many_errors`. Its author did not write the fix.

@@ -257,10 +257,10 @@ fn so_does_one_that_is_still_being_written_and_ends_its_stream() {
     }
 }
 
-/// The list of over 300,000 errors would not fit a message between nodes, and must not stop the work.
+/// The list of over 300,000 errors would not fit one message between nodes.
 #[test]
-fn a_long_record_may_have_a_million_spans_but_not_as_many_errors() {
-    for (one_fails_in, traces) in [(1_000, 1_001), (2, 1)] {
+fn a_long_record_may_have_a_million_spans_and_half_as_many_errors() {
+    for (one_fails_in, traces) in [(1_000, 1_001), (2, 500_001)] {
         let (world, format) = (World::new(1), Format::OtlpProto);
         let spans = (1..=1_000_000).map(|it| span(it, 1, "op", it % one_fails_in == 0));
         world.append(0, record(format, &Vec::from_iter(spans)));
