@@ -168,13 +168,11 @@ impl Collectors {
         }
     }
 
-    /// The order in which collectors are asked for `route` while none is a suspect.
+    /// The order in which collectors are asked for `route` while none is a suspect. An outlier gets no new block, and keeps its old ones.
     fn order(&self, route: Route) -> impl Iterator<Item = usize> + Send {
-        last_if(self.usual_order(route), |node| self.is_outlier(node))
-    }
-
-    fn is_outlier(&self, node: usize) -> bool {
-        self.outliers.lock().unwrap().contains(node)
+        let is_movable = !matches!(route, Route::Block(..));
+        let is_outlier = move |node| is_movable && self.outliers.lock().unwrap().contains(node);
+        last_if(self.usual_order(route), is_outlier)
     }
 
     /// Notes that a `call` which went to `node` first `took` so long. Collectors with copies of their own are not compared, as the
@@ -220,8 +218,7 @@ impl Collectors {
     /// first, and the group of streams whose collectors would stand in for it.
     pub fn destination(&self, route: Route) -> (Option<usize>, usize) {
         let is_healthy = |&node: &usize| !self.peers.is_suspect(node);
-        let preferred =
-            self.preferred(route).0.filter(|it| is_healthy(it) && !self.is_outlier(*it));
+        let preferred = self.preferred(route).0.filter(is_healthy);
         let first = preferred.or_else(|| self.order(route).find(is_healthy));
         (first, self.placement.group(route.stream()))
     }
