@@ -1,11 +1,11 @@
 //! Finds the collectors that answer, but far more slowly than the others, as on a machine that gets little of its cores.
 //!
 //! Every window waits for its slowest pull, so such a collector delays all traces for as long as it has blocks. It answers
-//! probes, and so never becomes a suspect. An *outlier* is asked last for a while instead. The others then read its blocks again,
-//! so a wrong guess costs some CPU and never an answer. These rules keep that rare:
+//! probes, and so never becomes a suspect. An *outlier* gets no new block for a while instead. It keeps its old ones, so a wrong
+//! guess has nothing read again, and only loads the others (`journal/slow-collectors.md`). These rules keep that rare:
 //!
 //! - A call is *late* only if it takes several times as long as is usual for the others. When all are slow, none is late:
-//!   the cluster is then behind, and to read blocks again would put it further behind.
+//!   the cluster is then behind, and needs every collector.
 //! - Most of the others must have had calls lately. One large block among light traffic says nothing about its collector.
 //! - Calls must be late for some seconds. One that stalls counts no more than a few that are a little late.
 //! - Only a third of the collectors are outliers at a time.
