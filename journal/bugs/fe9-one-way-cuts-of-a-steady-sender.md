@@ -36,6 +36,9 @@ HTTP/1 was first thought to have none. But Go's client closes an idle connection
 | A TLS key update as the question | It needs TLS 1.3, and was not tried |
 | Ping every client | Python's `http.client`, for one, does not read an idle connection, and would count as silent |
 
-**What remains.** Over HTTP/1, a Collector whose requests are 5 s apart is asked only after 15 s. A sender that is no Collector is not asked at all.
+An independent reading found two faults, which are fixed. Proxies forward a Collector's `User-Agent`, but need not read an idle connection, and answer 502 to a request that crosses the close. So HTTP/1 has no ping after a proxy's header.
+And the close that answers a ping counted as the Collector's exit, so it was not awaited if it was then cut off during a restart.
+
+**What remains.** Behind a proxy that speaks HTTP/1, a Collector is not asked. A proxy that adds none of the five headers is still taken for the Collector. Over HTTP/1, a Collector whose requests are 5 s apart is asked only after 15 s. A sender that is no Collector is not asked at all.
 
 **Tests.** `lab/checks/scripts/run ETG FE9 FE10`, and `cargo test -p etg-receive ping::`

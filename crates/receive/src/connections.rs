@@ -443,6 +443,11 @@ impl Table {
 }
 
 impl Connection {
+    /// Whether this receiver has closed it, or has asked its client to.
+    pub fn is_ended_by_us(&self) -> bool {
+        self.is_given_up() || self.is_retired() || self.ping.has_closed()
+    }
+
     pub fn new() -> Self {
         let activity = Activity {
             last_active: Instant::now(),

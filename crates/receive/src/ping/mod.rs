@@ -12,10 +12,12 @@
 //! new connection afterwards, so a pause must be unusual first. A request that crosses the ping is still read and stored. In the middle
 //! of a request nothing is sent, and the rest of that request counts as the answer.
 //!
-//! Only Collectors are pinged. Other clients need not read from an idle connection.
+//! Only Collectors are pinged. Other clients need not read from an idle connection. Nor need a proxy that forwards a Collector's
+//! `User-Agent`, and it fails a request that crosses the close. So in HTTP/1 a connection is not pinged if its requests show a proxy.
 
 use std::convert::Infallible;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use etg_core::SenderFact;
@@ -32,6 +34,16 @@ const STEADY_FOR: Duration = Duration::from_millis(SenderFact::STEADY_FOR_MILLIS
 const UNUSUAL_FACTOR: u32 = 3;
 /// The longest recent pause shrinks by a second in so many.
 const FADING_DIVISOR: u32 = 64;
+
+/// A request with one of these headers has passed a proxy.
+const PROXY_HEADERS: [&str; 5] =
+    ["via", "forwarded", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
+
+/// Whether the connection may be pinged on which a Collector's request has come with this `head`.
+pub fn is_safe_after(head: &http::request::Parts) -> bool {
+    head.version >= http::Version::HTTP_2
+        || !PROXY_HEADERS.iter().any(|&it| head.headers.contains_key(it))
+}
 
 /// What the kernel knows of a connection.
 #[derive(Clone, Copy)]
@@ -50,6 +62,7 @@ pub struct Traffic {
 pub struct Ping {
     state: Mutex<Option<Box<State>>>,
     due: Notify,
+    has_closed: AtomicBool,
 }
 
 struct State {
@@ -96,6 +109,16 @@ impl Ping {
         if let Some(state) = self.state.lock().unwrap().as_mut() {
             (state.stage, state.replied_at) = (Stage::Answered, Some(Instant::now()));
         }
+    }
+
+    /// Our half of the connection is being closed, as the ping of HTTP/1.
+    pub fn on_closing(&self) {
+        self.has_closed.store(true, Relaxed);
+    }
+
+    /// Whether that has happened. The Collector's own close is then an answer, and no sign that it has left.
+    pub fn has_closed(&self) -> bool {
+        self.has_closed.load(Relaxed)
     }
 
     /// Has a ping sent if one is due, and returns whether the last is overdue. The Collector `awaits_reply` if a request is at the log.

@@ -82,7 +82,7 @@ const AGENT: &str = "otelcol/0.165.0 (linux/amd64)";
 const BODY: &str = r#"{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"01010101010101010101010101010101","spanId":"0101010101010101"}]}]}]}"#;
 
 /// Runs `client` against a receiver on a real socket, which keeps idle connections from the library if it `has_spare` ones.
-async fn with_receiver(has_spare: bool, client: impl AsyncFnOnce(SocketAddr, &Receiver)) {
+async fn with_receiver(has_spare: bool, client: impl AsyncFnOnce(SocketAddr, &Arc<Receiver>)) {
     let log = Log::new(Arc::new(object_store::memory::InMemory::new()));
     log.initialise(1).await.unwrap();
     let bounds = Bounds { reach: Distance::millis(1000), lookback: None };
@@ -110,7 +110,7 @@ async fn until_silent_is(is_silent: bool, connection: &Connection) {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_paused_collector_on_http2_is_silent_until_it_runs_and_keeps_its_connection() {
-    let client = async |address, receiver: &Receiver| {
+    let client = async |address, receiver: &Arc<Receiver>| {
         let socket = TcpStream::connect(address).await.unwrap();
         let (mut client, mut process) = h2::client::handshake(socket).await.unwrap();
         let mut send = async || {
@@ -151,6 +151,7 @@ async fn one_on_http1_is_silent_in_an_upload_or_until_it_closes_and_a_request_th
         while connection.body_bytes() <= BODY.len() as u64 {
             sleep(STEP / 10).await;
         }
+        assert!(!connection.is_ended_by_us());
         if let Some(state) = connection.ping.state.lock().unwrap().as_mut() {
             state.first_request_at -= STEADY_AFTER;
             state.longest_pause = Duration::ZERO;
@@ -158,12 +159,37 @@ async fn one_on_http1_is_silent_in_an_upload_or_until_it_closes_and_a_request_th
         until_silent_is(true, &connection).await;
         socket.write_all(rest).await.unwrap();
         socket.read_to_end(&mut Vec::new()).await.unwrap();
+        assert!(connection.is_ended_by_us(), "the close that answers a ping is no exit");
         until_silent_is(true, &connection).await;
         socket.write_all(request.as_bytes()).await.unwrap();
         drop(socket);
         until_silent_is(false, &connection).await;
         while receiver.appender.accepted_requests() < 3 {
             sleep(STEP / 10).await;
+        }
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_proxy_that_forwards_a_collectors_agent_is_pinged_only_in_http2() {
+    use http::Version;
+
+    with_receiver(false, async |_, receiver| {
+        let is_pinged = |version, header: &str| {
+            let head =
+                http::Request::post("/v1/traces").version(version).header("user-agent", AGENT);
+            let request =
+                head.header(header, "a").body(http_body_util::Empty::<Bytes>::new()).unwrap();
+            let connection = Arc::new(Connection::new());
+            // The headers are judged before the reply is awaited.
+            drop(receiver.clone().handle(request, connection.clone()));
+            connection.ping.state.lock().unwrap().is_some()
+        };
+        assert!(is_pinged(Version::HTTP_11, "X-Tenant"));
+        for header in ["Via", "Forwarded", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"] {
+            assert!(!is_pinged(Version::HTTP_11, header), "{header}");
+            assert!(is_pinged(Version::HTTP_2, header), "{header}");
         }
     })
     .await;
