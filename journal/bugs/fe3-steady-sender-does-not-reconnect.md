@@ -48,3 +48,7 @@ Counting the connections from an address was rejected on paper, since a Collecto
 Then take one Collector that used two connections before the restart and one after it. Receivers get the same packets in both runs, until the cut ends. The second is an ordinary restart, after which no trace may be marked or wait for two minutes.
 
 An independent reading found three more gaps, which are closed. A stall could skip the 8 s in which a Collector was judged. Only its last pause counted, and not its longest. And dead addresses could fill the table.
+
+Another found that connections were also judged at an address that is not shared. If a node's only busy pod ended during a restart, all traces waited two minutes. Now another connection from the address must have been in use
+at the same time, for other resources. And if the table of deliveries has overflowed since the restart, traces are marked and do not wait.
+The needless wait remains where the address is shared, or where the notes of one Collector's connections happen to have no resource in common. Only unit tests have run since this change.

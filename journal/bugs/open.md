@@ -16,7 +16,7 @@ None is known.
 - If a receiver's link loses so many packets that it counts as cut off, and its senders stay with it, traces can be partial. They are marked. Steady Collectors are awaited, and it has not shown with them since. ([NQ4](nq3-link-drops-large-packets.md))
 - When a Collector's link becomes too slow, a trace from the first seconds can be partial without a mark: 1 of 602, in the case of NQ1 at 6,000 kbit/s. ([The runs](../check-of-early-sending-and-keeping.md#the-whole-check))
 - A steady sender that is cut off just as its receiver restarts is not awaited if it is no Collector, or shares both its address and its resources with another. Traces can then be partial without a mark. This has no test. ([FE3](fe3-steady-sender-does-not-reconnect.md))
-- A [steady sender](../../crates/senders/README.md#steady-senders) that is paused, or loses only its large packets, looks idle until its first late request if it is no Collector. So does a Collector on HTTP/1, for three times its longest recent pause. The traces that are released before then can be partial without a mark. This has no test. ([FE10](fe9-one-way-cuts-of-a-steady-sender.md))
+- A [steady sender](../../crates/senders/README.md#steady-senders) that is paused, or loses only its large packets, looks idle until its first late request if it is no Collector. So does a Collector on HTTP/1, for three times its longest recent pause, or throughout behind a proxy. The traces that are released before then can be partial without a mark. This has no test. ([FE10](fe9-one-way-cuts-of-a-steady-sender.md))
 
 ## Missing spans and wrong marks
 
@@ -99,6 +99,8 @@ Traces stay whole in all of these.
 
 | What happens | Workaround | Test |
 |---|---|---|
+| Collectors share an address, and the only busy pod of one ends during a receiver's restart. All traces wait two minutes ([FE3](fe3-steady-sender-does-not-reconnect.md)) | Give each Collector its own address | None |
+| An HTTP/1 proxy adds no header such as `Via`, and does not read its idle connections. It is pinged as a Collector, and all traces can wait two minutes ([FE10](fe9-one-way-cuts-of-a-steady-sender.md)) | Have it add `X-Forwarded-For` | None |
 | Without `--failover` or `--sender-retry`, a sender that is lost together with its receiver [looks stuck there](459-sender-stays-with-a-failed-receiver.md). Its last traces, and every trace whose hold would run out, wait for `--sender-patience` (1 hour) | `etg reconfigure --failover 10s` releases them | 459 |
 
 - If a receiver's replies are lost until all its senders have left, the log is not trimmed for `--sender-patience`. Declare a `--failover`. ([SD5](sd5-unheard-receiver-pins-the-log.md))

@@ -12,8 +12,10 @@
 //! behind a balancer forward the same resources, so traces are still marked, until its address is heard or the lease ends.
 //!
 //! Collectors can also share an address, behind a proxy or a NAT. So their connections are noted too. One that has ceased with the fault is
-//! overdue by itself if none of its last resources comes again, although one of them had kept coming. A Collector that has closed its
-//! connections before the fault has left, and is not awaited.
+//! overdue by itself if none of its last resources comes again, although one of them had kept coming. But a pod may also have ended,
+//! so the address must have shown that it is shared, by another connection that was in use at the same time for other resources. If
+//! there was no room to remember all deliveries, traces are only marked. A Collector that has closed its connections before the fault
+//! has left, and is not awaited.
 //!
 //! For example, a Collector's link is cut at 100 s, and its receiver is restarted from 100.5 s to 101 s. The others have retried by
 //! 110 s. At 113 s that Collector is overdue, and all traces from 94 s on wait until it is heard, as if its receiver had stayed.
@@ -39,6 +41,7 @@ const REMEMBERED_MAX: usize = 32 << 10;
 /// What the notes say of one Collector, or of one of its connections.
 #[derive(Debug, Default)]
 struct Collector {
+    first_noted_at: LogicalTime,
     /// Since then no note has followed a long pause.
     running_since: LogicalTime,
     /// When that had last gone on for long enough.
@@ -57,6 +60,9 @@ impl Collector {
     /// Takes in a note in `block`. If that ends a long pause, this returns its length.
     fn note(&mut self, resource: ResourceId, block: &BlockEntry) -> Option<u64> {
         let now = block.entered.end;
+        if self.slot.is_none() {
+            self.first_noted_at = now;
+        }
         let pause_millis = self.slot.map(|_| now.since(self.noted_at));
         match pause_millis {
             Some(millis @ ..=GAP_MILLIS_MAX) => self.gap_millis = self.gap_millis.max(millis),
@@ -78,6 +84,12 @@ impl Collector {
         fault.slot.is_none_or(|it| Some(it) == self.slot)
             && fault.away.start <= self.noted_at.plus(self.gap_millis + NOTICING_MILLIS)
             && self.noted_at <= fault.away.end
+    }
+
+    /// Whether this connection and the `other` seem to be those of two Collectors: they were in use at once, for different resources.
+    fn is_distinct_from(&self, other: &Self) -> bool {
+        self.first_noted_at.max(other.first_noted_at) <= self.noted_at.min(other.noted_at)
+            && !self.resources.iter().any(|it| other.resources.contains(it))
     }
 
     fn was_steady(&self) -> bool {
@@ -129,10 +141,14 @@ impl Collectors {
         now: LogicalTime,
     ) {
         self.connections.remove(&(address, connection));
-        let all = (address, ConnectionId(0))..=(address, ConnectionId(u32::MAX));
-        if self.connections.range(all).all(|it| now.since(it.1.noted_at) > GAP_MILLIS_MAX) {
+        if self.connections_of(address).all(|it| now.since(it.noted_at) > GAP_MILLIS_MAX) {
             self.known.entry(address).and_modify(|it| it.is_judged = true);
         }
+    }
+
+    fn connections_of(&self, address: SenderAddress) -> impl Iterator<Item = &Collector> {
+        let all = (address, ConnectionId(0))..=(address, ConnectionId(u32::MAX));
+        self.connections.range(all).map(|it| it.1)
     }
 
     /// Records those in `faults` that are overdue `now`, and returns whether there was any. The receivers of the `unheard_slots` report that
@@ -183,15 +199,20 @@ impl Collectors {
             if now.since(back) < MOVED_WITHIN_MILLIS {
                 continue;
             }
-            for ((address, connection), it) in &mut self.connections {
-                if it.is_judged || !it.was_steady() || !it.has_ceased_with(&fault) {
-                    continue;
+            let mut ceased = Vec::new();
+            for (&id, it) in &mut self.connections {
+                if !it.is_judged && it.was_steady() && it.has_ceased_with(&fault) {
+                    it.is_judged = true;
+                    ceased.push(id);
                 }
-                it.is_judged = true;
+            }
+            for (address, connection) in ceased {
+                let it = &self.connections[&(address, connection)];
                 let busy = it.resources.iter().rfind(|&&it| deliveries.has_kept_coming(it));
                 if let Some(&ResourceId(resource)) = busy
-                    && self.known.get(address).is_some_and(|it| back < it.noted_at)
+                    && self.known.get(&address).is_some_and(|it| back < it.noted_at)
                     && !it.resources.iter().any(|&it| deliveries.has_come(it, back))
+                    && self.connections_of(address).any(|other| it.is_distinct_from(other))
                 {
                     // Its receiver may have listed the connection's own ID, in a silence that the failure explains.
                     let (connection, since) =
@@ -200,7 +221,7 @@ impl Collectors {
                         connection,
                         resource,
                         since,
-                        has_moved: false,
+                        has_moved: deliveries.may_lack_any(back),
                     });
                     is_any_overdue = true;
                 }

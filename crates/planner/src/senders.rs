@@ -464,6 +464,30 @@ mod tests {
         assert_eq!(waits(&passing), [126; 2], "none of its resources ever comes twice");
     }
 
+    #[test]
+    fn but_not_if_the_only_busy_pod_of_a_collector_with_its_own_address_ends_in_the_restart() {
+        let after = on_connection(3, 8, 105..151);
+        for before in [
+            on_connection(1, 7, 60..100),
+            [on_connection(1, 7, 60..100), on_connection(2, 7, 60..100)].concat(),
+            [on_connection(2, 8, 60..70), on_connection(1, 7, 70..100)].concat(),
+        ] {
+            let notices = [before, after.clone()].concat();
+            assert_eq!(waits_after_a_restart(0, &notices, [119, 150]), [126; 2]);
+        }
+    }
+
+    #[test]
+    fn nor_if_its_resources_may_have_come_without_being_remembered() {
+        let notices = [
+            on_connection(1, 7, 60..100),
+            on_connection(2, 8, 60..100),
+            on_connection(3, 8, 105..151),
+            vec![(110, Notice::Sender(SenderFact::TooManyResources))],
+        ];
+        assert_eq!(waits_after_a_restart(0, &notices.concat(), [119, 150]), [126; 2]);
+    }
+
     fn closed(connection: u32) -> Notice {
         Notice::Sender(SenderFact::CollectorClosed(SenderAddress(9), ConnectionId(connection)))
     }

@@ -148,6 +148,11 @@ impl Deliveries {
         overflowed_at.is_some_and(|&it| lost.stuck.start.since(it) <= QUIET_MILLIS_MAX)
     }
 
+    /// Whether a delivery `after` this time may not be remembered.
+    pub fn may_lack_any(&self, after: LogicalTime) -> bool {
+        self.overflows.values().any(|&it| after < it)
+    }
+
     /// The slots to which `resource` has lately come.
     pub fn slots_of(&self, resource: ResourceId) -> impl Iterator<Item = StreamId> {
         self.notes_of(resource).map(|(slot, _)| slot)

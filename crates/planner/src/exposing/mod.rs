@@ -43,6 +43,11 @@ impl SenderEvidence {
         self.deliveries.earliest(resource, after, |_, came| after < came.end).is_some()
     }
 
+    /// Whether some resource may have come `after` this time although that is not known.
+    pub fn may_lack_any(&self, after: LogicalTime) -> bool {
+        self.deliveries.may_lack_any(after)
+    }
+
     /// Whether `resource` had come again and again when it last came to some receiver.
     pub fn has_kept_coming(&self, resource: ResourceId) -> bool {
         self.deliveries.has_kept_coming(resource)
