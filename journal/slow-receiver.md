@@ -57,4 +57,7 @@ The lab's balancer now checks the slow receiver's readiness as the chart does. I
 Two likely causes were then removed: any slow write had made another receiver count as unwell, and a reading that took seconds made all reports seem old.
 **It still takes about 17 s, and 18 requests time out or lose their connection.** That was not traced. The slow machine has to find the queue, store its report and read all reports at least twice, each at a twentieth of the speed, so a healthy node should probably decide instead.
 
+An independent reading found that it stayed aside for up to 30 minutes while the others drowned in its load. It now returns if the queues at over half of the ready receivers have grown in two successive periods of 5 s, by 1.5 s in all.
+The mere presence of a queue would not do, since it hands its own on. Only unit tests cover this. The return moves no sender that has a queue, and two receivers that are both too small may stand aside in turn.
+
 A receiver also stands aside only once a sender has a queue of 1.5 s. One that is slow without that delays traces by its own slowness, and stays. The simulator does not run any of this.

@@ -10,6 +10,8 @@
 //! 2. **Never all stand aside.** A receiver decides on a reading in which its own stored report is slow, so no later reading counts it
 //!    as well. None joins once a third stand aside, and each returns at once if fewer than half are ready.
 //! 3. **A single stall moves nobody.** Answers must keep being slow for [`SLOW_MILLIS_MIN`], while a sender has a queue.
+//! 4. **None watches the others drown.** It returns once the queues of most ready receivers have kept growing for [`GROWING_FOR`].
+//!    A queue that it has handed on appears at once, and then shrinks.
 //!
 //! For example, one of six receivers loses most of its CPU time at 100 s. At 102 s a Collector's queue shows there, and at 106 s the
 //! receiver stands aside until 226 s. `journal/slow-receiver.md` has the measurements.
@@ -26,6 +28,9 @@ const DELAYED_FOR_MILLIS: u64 = 3_000;
 const SLOW_MILLIS_MIN: u64 = 3_000;
 const FIRST_TIME: Duration = Duration::from_secs(120);
 const TIME_MAX: Duration = Duration::from_secs(1_800);
+/// The others' queues are compared this often, and must have grown each time for so long.
+const COMPARED_EVERY: Duration = Duration::from_secs(5);
+const GROWING_FOR: Duration = Duration::from_secs(10);
 
 /// The longest delay of a request that `report` tells of, if there was one lately.
 fn recent_delay(report: &ReceiverReport) -> Option<Delay> {
@@ -42,6 +47,13 @@ fn has_queue(report: &ReceiverReport) -> bool {
     report.behind_millis as i64 >= GROWTH_MILLIS_MIN
 }
 
+/// The length that the queues of over half of the ready receivers reach, in milliseconds, and when it was measured.
+#[derive(Clone, Copy)]
+struct Queues {
+    millis: u64,
+    at: Instant,
+}
+
 #[derive(Default)]
 pub struct Aside {
     /// The first delay of those that have gone on beside a queue, by the receiver's uptime.
@@ -50,6 +62,8 @@ pub struct Aside {
     until: Option<Instant>,
     /// When it last began to, and for how long.
     last: Option<(Instant, Duration)>,
+    /// While it stands aside, the first and the last of the measurements that have each found longer queues.
+    growth: Option<[Queues; 2]>,
 }
 
 impl Aside {
@@ -67,9 +81,14 @@ impl Aside {
         };
         let is_half = |count: usize| count > 0 && 2 * count >= present.len();
         if self.until.is_some() {
-            self.until.take_if(|_| !is_half(count(&|it| !reading.is_away(it))));
+            let ready = present.iter().filter(|it| it.process != process && !reading.is_away(it));
+            let behind_millis = Vec::from_iter(ready.map(|it| it.behind_millis));
+            if !is_half(behind_millis.len()) || self.are_drowning(behind_millis, now) {
+                self.until = None;
+            }
             return self.until.is_some();
         }
+        self.growth = None;
         let own = present.iter().find(|it| it.process == process && has_queue(it));
         let Some(delay) = own.and_then(|it| recent_delay(it)) else {
             self.slow_since = None;
@@ -86,6 +105,19 @@ impl Aside {
             (self.slow_since, self.until, self.last) = (None, Some(now + time), Some((now, time)));
         }
         self.until.is_some()
+    }
+
+    /// Takes in how far each ready receiver is behind `now`, and returns whether most of them keep falling further behind.
+    fn are_drowning(&mut self, mut behind_millis: Vec<u64>, now: Instant) -> bool {
+        behind_millis.sort_unstable();
+        let new = Queues { millis: behind_millis[(behind_millis.len() - 1) / 2], at: now };
+        let first = match self.growth {
+            Some([_, last]) if now - last.at < COMPARED_EVERY => return false,
+            Some([first, last]) if new.millis > last.millis => first,
+            _ => new,
+        };
+        self.growth = (new.millis as i64 >= GROWTH_MILLIS_MIN).then_some([first, new]);
+        now - first.at >= GROWING_FOR && (new.millis - first.millis) as i64 >= GROWTH_MILLIS_MIN
     }
 }
 
@@ -109,6 +141,8 @@ mod tests {
         Slow,
         /// It has delayed one request at second 10, and a sender has a queue.
         Recovering,
+        /// A sender has a queue of so many milliseconds.
+        Behind(u64),
         StandingAside,
         Gone,
     }
@@ -130,7 +164,11 @@ mod tests {
                 ReceiverReport {
                     process,
                     uptime_millis: if matches!(state, Gone) { 1 } else { millis },
-                    behind_millis: if matches!(state, Slow | Recovering) { 3_000 } else { 0 },
+                    behind_millis: match state {
+                        Slow | Recovering => 3_000,
+                        Behind(millis) => millis,
+                        _ => 0,
+                    },
                     last_slow_write: Delay {
                         until_millis,
                         millis: if matches!(state, Busy) { 500 } else { 1_600 },
@@ -179,5 +217,23 @@ mod tests {
     async fn it_returns_at_once_if_the_others_fail() {
         let states = |second| vec![Slow, if second < 30 { Well } else { Gone }];
         assert_eq!(seconds_aside(states).await, Vec::from_iter(14..30));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn it_returns_early_only_if_the_queues_of_most_others_keep_growing() {
+        let growing = |second: u64| Behind(500 * second.saturating_sub(20));
+        assert_eq!(seconds_aside(|it| vec![Slow, growing(it)]).await, Vec::from_iter(14..33));
+        let handed_on = |second: u64| match second {
+            ..16 => Well,
+            16..20 => Behind(2_000),
+            _ => Behind(30_000_u64.saturating_sub(200 * second)),
+        };
+        for seconds in [
+            seconds_aside(|it| vec![Slow, handed_on(it)]).await,
+            seconds_aside(|it| vec![Slow, if it < 20 { Well } else { Behind(9_000) }]).await,
+            seconds_aside(|it| vec![Slow, growing(it), Well]).await,
+        ] {
+            assert!(seconds.starts_with(&Vec::from_iter(14..134)), "{seconds:?}");
+        }
     }
 }
