@@ -45,6 +45,7 @@ These have no test:
 
 ## Stops
 
+- Files that are copied and truncated several times in quick succession can halt the work. [One seed](fe15-away-file-and-cancelled-look.md#a-seed-that-halts) of the simulation of rotations shows it.
 - If `--log-size` or the disk holds less than a reach and 4 s of peak traffic, the intake stops without any fault. A burst or a fault that fills a larger log stops it until an operator acts, or no retry can need its spans any more. So do the senders' queues after a backend's outage has filled the disk, if they and a minute of traffic exceed [what it can take](../../crates/store/README.md#a-full-disk). Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none. ([105](105-calm-traffic-stops-a-small-log.md), [902](902-backlog-after-a-full-disk.md))
 - With `--reach` in lines, files that are numbered upwards, as by Log4j 2, can halt the cluster if a stream rotates twice while no collector looks and has no older file. Renumber them as the message says, or use `--reach-time`. One case of the check FE1 halts so. ([FE1](fe1-rotations-that-count-upwards.md))
 - If the only receiver's replies were lost and nobody sends afterwards, output stops for up to `--sender-patience`. Any accepted request ends that, as does a second receiver. ([154](154-no-sender-is-left.md))

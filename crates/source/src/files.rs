@@ -151,10 +151,11 @@ impl Files {
                 }
                 looked = tracker.look(purpose, in_doubt).await;
             }
-            looked
+            (looked, tracker)
         };
         // A look may take more requests to the store than any caller waits for. As a task it outlives its caller, and so serves the next.
-        let looked = match self.set.catalog {
+        // The lock is held until the view is kept, so that no older one replaces it.
+        let (looked, _tracker) = match self.set.catalog {
             None => looking.await,
             Some(_) => match tokio::spawn(looking).await {
                 Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),

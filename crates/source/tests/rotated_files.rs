@@ -572,3 +572,34 @@ async fn a_new_collector_gets_to_read_although_each_caller_gives_up_before_the_s
         assert_eq!(opened.is_ok_and(|it| it.unwrap().1.is_ok()), is_answered);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_collector_asks_the_newest_plan_whether_a_missing_file_is_awaited() {
+    for has_ended_before in [true, false] {
+        let (mut site, maps) = (Site::new(&["a.log"], true).await, Arc::new(Maps::default()));
+        site.set.catalog = Some(maps.clone());
+        site.start().await.unwrap();
+        let collector = collector(&site);
+        let end = end_of_first(&collector).await.unwrap();
+        let ended = Cursor { framing: etg_stream::Framing::Ended, ..Cursor::at(end.offset) };
+        fs::remove_file(site.folder.path().join("a.log")).unwrap();
+        if !has_ended_before {
+            end_of_first(&collector).await.unwrap_err();
+            tokio::time::advance(Duration::from_secs(5)).await;
+        }
+        *maps.1.lock().unwrap() = ended;
+        end_of_first(&collector).await.unwrap();
+    }
+}
+
+/// As logrotate's `nocreate` and `compress` do it. The time of the compressed file is fresh however long the test takes.
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_just_compressed_is_not_awaited() {
+    let site = Site::new(&["a.log"], true).await;
+    site.write("a.log.1.gz", "other bytes");
+    let compressed = fs::File::open(site.folder.path().join("a.log.1.gz")).unwrap();
+    compressed.set_modified(std::time::SystemTime::now() + Duration::from_secs(3_600)).unwrap();
+    fs::remove_file(site.folder.path().join("a.log")).unwrap();
+    end_of_first(&collector(&site)).await.unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log", ""]]);
+}

@@ -12,6 +12,8 @@ use super::listing::Listing;
 
 /// Files that come and go, as those of a pattern do, are mostly gone for good. One that is needed is awaited for this long.
 const PASSING_FILE_WAIT_MAX: Duration = Duration::from_secs(30);
+/// A compressed rotation that is younger than this is taken for the missing file.
+const JUST_COMPRESSED_MAX: Duration = Duration::from_secs(10);
 
 /// Whether the open `file` of `chain`, which was not found, had the stream's name, and no other file has taken that.
 pub fn has_no_successor(chain: &FileChain, file: &KnownFile, listing: &Listing) -> bool {
@@ -36,13 +38,25 @@ impl Absences {
         self.since = missing.map(|id| (id, since(id))).collect();
     }
 
-    /// Whether to go on waiting for the file `id` of this `name`. Some of its bytes may be `needed`, and its stream may have `ended`.
-    pub fn awaits(&self, id: FileId, name: &String, needed: bool, ended: bool) -> bool {
-        match self.lasting.contains(name) {
-            true => needed || !ended,
-            false => {
-                needed && self.since.get(&id).is_some_and(|it| it.elapsed() < PASSING_FILE_WAIT_MAX)
+    /// Whether to go on waiting for the file `id`, whose `name` is not in the `listing`. Some of its bytes may be `needed`, and its
+    /// stream may have `ended`.
+    pub fn awaits(
+        &self,
+        (id, name): (FileId, &String),
+        listing: &Listing,
+        needed: bool,
+        ended: bool,
+    ) -> bool {
+        let is_recent = self.since.get(&id).is_some_and(|it| it.elapsed() < PASSING_FILE_WAIT_MAX);
+        let is_lasting = self.lasting.contains(name);
+        // It may have been rotated and compressed between two looks, as by logrotate's `nocreate` with `compress`.
+        let compressed = listing.compressed_rotations(name);
+        let compressed_at = compressed.map(|(_, it)| it.changed.max(it.modified)).max();
+        let is_wanted = needed || is_lasting && !ended;
+        is_wanted
+            && match compressed_at {
+                Some(at) => is_recent && at.elapsed().is_ok_and(|it| it >= JUST_COMPRESSED_MAX),
+                None => is_recent || is_lasting,
             }
-        }
     }
 }

@@ -315,7 +315,7 @@ impl<'a> Revising<'a> {
             let has_ended = planned.is_some_and(|it| it.indexed.has_ended());
             if has_no_successor(chain, file, self.listing)
                 && !self.found.truncated.contains(&id)
-                && self.absences.awaits(id, &file.name, is_needed, has_ended)
+                && self.absences.awaits((id, &file.name), self.listing, is_needed, has_ended)
             {
                 return Ok(());
             }

@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_core::{FileChain, FileId, FileMap, Sample, StreamPlan, Usage};
 use etg_span::Format;
+use tokio::time::Instant;
 
 use super::absence::Absences;
 use super::content::{has_all, sample};
@@ -20,6 +22,9 @@ use super::view::View;
 use crate::source::{Change, SourceError};
 use crate::stream_file::tail;
 use crate::syncing::Synced;
+
+/// The plan says whether a missing file is needed. It is fetched when one goes missing, and again after this long.
+const PLAN_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// Where the [`FileMap`] is kept: the store.
 #[async_trait]
@@ -97,6 +102,8 @@ pub struct Tracker {
     /// The newest map that is known, which has revision 0 until one is stored.
     stored: FileMap,
     planned: Option<Vec<StreamPlan>>,
+    /// When that was fetched, unless a file has gone missing since.
+    planned_at: Option<Instant>,
     /// The last bytes that this node has seen of each open file.
     seen: Sightings,
     copies: CopyWatch,
@@ -127,6 +134,7 @@ impl Tracker {
             set,
             follow,
             planned: None,
+            planned_at: None,
             seen: Sightings::new(),
             copies: CopyWatch::default(),
             absences: Absences::new(lasting),
@@ -140,8 +148,13 @@ impl Tracker {
     pub async fn look(&mut self, purpose: Purpose, in_doubt: bool) -> Result<View, LookError> {
         let mut listing = self.list()?;
         let has_changed = self.last.as_ref().is_none_or(|it| !it.0.has_same_files(&listing));
-        if (has_changed || in_doubt) && self.set.catalog.is_some() {
-            self.fetch(purpose, self.planned.is_none()).await?;
+        let is_plan_due = purpose == Purpose::Follow
+            && self.set.is_timed
+            && self.stored.folder_inode == listing.folder_inode
+            && !self.lost.1.is_empty()
+            && self.planned_at.is_none_or(|it| it.elapsed() >= PLAN_AGE_MAX);
+        if (has_changed || in_doubt || is_plan_due) && self.set.catalog.is_some() {
+            self.fetch(purpose, is_plan_due || self.planned.is_none()).await?;
             listing = self.list()?;
         }
         let (mut view, mut is_revised) = self.view(listing, purpose)?;
@@ -183,6 +196,7 @@ impl Tracker {
                 Err(_) if purpose != Purpose::Follow => Vec::new(),
                 planned => planned?,
             });
+            self.planned_at = Some(Instant::now());
         }
         if let Some(map) = catalog.newest(self.stored.revision).await? {
             self.stored = map;
@@ -246,6 +260,7 @@ impl Tracker {
             && !self.lost.1.is_empty()
             && is_home
         {
+            self.planned_at = None;
             return Err(changing().into());
         }
         Ok((map, found))
