@@ -1287,3 +1287,10 @@ The simulator's `a_kept_trace_is_exported_whole` no longer excuses late records 
 
 `a_long_record_may_have_a_million_spans_but_not_as_many_errors` demanded the loss of [bug 901](bugs/901-long-record-loses-its-spans.md): one trace, where the input has 500,001 failing ones.
 It now demands all of them, within the same budget, and is named `…_and_half_as_many_errors`. Its author did not write the fix.
+
+An independent check has read that change, and finds it stricter.
+
+## A request that must wait
+
+The script of `the_lookback_stands_still_for_a_request_that_waits` makes its request wait behind two others on a slow bucket. It demands the same output, and also that the request has waited.
+An independent check finds it as strict.

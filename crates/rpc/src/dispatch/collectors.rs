@@ -186,7 +186,7 @@ impl Collectors {
             let place = self.peers.place_of(node);
             info!(
                 peer = node,
-                "collector {node} is asked last for {time:?}, as it is far slower than the others{place}"
+                "collector {node} gets no new blocks for {time:?}, as it is far slower than the others{place}"
             );
         }
     }

@@ -48,7 +48,7 @@ impl Outliers {
         Self(vec![Timing::default(); collectors])
     }
 
-    /// Whether `node` is to be asked last.
+    /// Whether `node` is an outlier.
     pub fn contains(&self, node: usize) -> bool {
         self.0[node].avoided.is_some_and(|(since, time)| since.elapsed() < time)
     }
