@@ -53,3 +53,6 @@ At most about a quarter of the assemblers are ejected or suspected, and a stand-
 In the simulator, an assembler that is slow for 10 s in every 30 gets its shard back twice in four minutes. It used to be asked again after each spell. **It has not been measured on real machines.**
 
 **Cost.** A machine that has recovered can be idle for ten minutes, even after a restart at the same address. A new leader knows of no ejection. Of two assemblers, neither is ever ejected.
+
+**One seed stalls since these changes.** In 1061091180249, an assembler with room for 1 kB of plans is ejected, and is asked for its shard again at 124 s. After two parts it is asked alone, although its takeover has not ended.
+That reads the same plans from a bucket of 100 ms again and again, and no part comes for over 30 s. Why the leader stops asking the stand-in is not traced. It is frozen as `tiny_assembler_gets_its_shard_back_and_stalls`.
