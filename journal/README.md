@@ -186,6 +186,8 @@ was doing other work too. Every answer was right.
 - [What the sale and the incident cost on a bucket](cost-of-the-incident.md): shorter waits than in version 14, and more CPU in the cluster.
 - [Why the incident takes more CPU than in version 14](the-incidents-profile.md): the rule for holding, a flat profile, and guesses that gained nothing.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
+- [A slow collector](slow-collectors.md): it gets no new blocks, which eases the wait and does not end it.
+- [The highest rate](highest-rate.md): 2M to 6M on many machines, too few shards, and a loss of power.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
 - [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.
