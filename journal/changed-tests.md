@@ -1294,3 +1294,8 @@ An independent check has read that change, and finds it stricter.
 
 The script of `the_lookback_stands_still_for_a_request_that_waits` makes its request wait behind two others on a slow bucket. It demands the same output, and also that the request has waited.
 An independent check finds it as strict.
+
+## The time to generate a benchmark's traffic
+
+On a machine with a load of 150, `a_burst_on_a_bucket_with_a_long_tail_…` twice ended before it had sent a span, as the lab had taken 3 and 6 s too long to generate them.
+The lab now plans 8 s more for that. The traffic, the faults and the demands are unchanged.

@@ -55,7 +55,8 @@ struct Draft {
 pub fn time_to_fill(layers: &[Layer]) -> Duration {
     let spans = layers.iter().map(|it| it.traffic.spans.min(it.traffic.rate * LEAD_MAX.as_secs()));
     let spans_per_second = SPANS_PER_CORE_SECOND * rayon::current_num_threads() as u64;
-    Duration::from_secs(2 + spans.sum::<u64>() / spans_per_second)
+    // Even a few spans take several seconds on a busy machine.
+    Duration::from_secs(10 + spans.sum::<u64>() / spans_per_second)
 }
 
 /// Starts to record, and to note all spans in `ledger`. Without a `crowd`, each export is a request that has no sender
