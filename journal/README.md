@@ -148,6 +148,7 @@ was doing other work too. Every answer was right.
 - [A check of everything](check-of-everything.md): all outside checks in one run, rolling upgrades, fuzzing, and what other systems' documents say.
 - [A check of the new features](check-of-the-new-features.md): rotation, joining, routing, steady senders and the swap to version 15, from outside, with ten findings.
 - [A check of early sending and keeping](check-of-early-sending-and-keeping.md): both under faults, `--early` through a long wait, and regressions that the older checks show.
+- [A check of version 15](check-of-version-15.md): a part of the outside checks after the last fixes, with no lost or partial trace, but needless marks and longer waits.
 - [The documents, run as written](documents-run-as-written.md): each command and example, one trace in four readers, and the remedy for each standstill.
 - [Tried by a stranger](tried-by-a-stranger.md): ARCHITECTURE.md, the tutorial and a migration, with the wrong answers and the stumbles.
 - [A security review](security-review.md): what was attacked, what gave way, and what held.
