@@ -185,6 +185,7 @@ was doing other work too. Every answer was right.
 - [A new shard](new-shard.md): it was slower than the table, which stays.
 - [Where the time goes](where-the-time-goes.md): at 12M the machines are idle, and wait for the slowest of them.
 - [What the sale and the incident cost on a bucket](cost-of-the-incident.md): shorter waits than in version 14, and more CPU in the cluster.
+- [The figures of version 15](figures-of-version-15.md): each aim as met or missed, beside the release, the first engine and the Collector.
 - [Why the incident takes more CPU than in version 14](the-incidents-profile.md): the rule for holding, a flat profile, and guesses that gained nothing.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
 - [A slow collector](slow-collectors.md): it gets no new blocks, which eases the wait and does not end it.
