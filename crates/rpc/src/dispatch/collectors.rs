@@ -14,13 +14,11 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
-use tracing::info;
 
 use super::lost_source;
-use super::outliers::Outliers;
-use super::peers::{CallStatus, Patience, Peers, Witnesses, last_if};
+use super::peers::{CallStatus, Patience, Peers, Witnesses};
 use super::placement::{NodeKey, Placement, Readable};
-use crate::protocol::{Answer, Call, CallError, Node, Priority};
+use crate::protocol::{Answer, Call, CallError, Node};
 use crate::watchdog::Step;
 
 /// Ten times what a call takes at peak load, and a tenth of the wait that a fault may cost.
@@ -38,7 +36,6 @@ pub struct Collectors {
     pub(super) manifest: Arc<Manifest>,
     /// When the source was last found unavailable, and why.
     last_failure: Mutex<Option<(Instant, String)>>,
-    outliers: Mutex<Outliers>,
 }
 
 /// What decides the order in which collectors are asked.
@@ -75,8 +72,7 @@ impl Collectors {
         let mut peers = Peers::new("collector", nodes, SILENCE_MIN);
         peers.share_their_streams = manifest.topic.is_some() || manifest.log.is_some();
         let places = placement.keys.iter().copied().zip(0..).collect();
-        let outliers = Outliers::new(readable.len()).into();
-        Self { peers, placement, places, manifest, last_failure: Mutex::default(), outliers }
+        Self { peers, placement, places, manifest, last_failure: Mutex::default() }
     }
 
     /// The list that replaces this one. It keeps what is known of the health of those `collectors` that stay.
@@ -168,30 +164,7 @@ impl Collectors {
         }
     }
 
-    /// The order in which collectors are asked for `route` while none is a suspect. An outlier gets no new block, and keeps its old ones.
-    fn order(&self, route: Route) -> impl Iterator<Item = usize> + Send {
-        let is_movable = !matches!(route, Route::Block(..));
-        let is_outlier = move |node| is_movable && self.outliers.lock().unwrap().contains(node);
-        last_if(self.usual_order(route), is_outlier)
-    }
-
-    /// Notes that a `call` which went to `node` first `took` so long. Collectors with copies of their own are not compared, as the
-    /// quicker one may be behind.
-    fn time_call(&self, node: usize, call: &Call, took: Duration) {
-        let is_work = matches!(call, Call::Index(_)) || call.priority() == Priority::Work;
-        if is_work
-            && self.peers.share_their_streams
-            && let Some(time) = self.outliers.lock().unwrap().record(node, took)
-        {
-            let place = self.peers.place_of(node);
-            info!(
-                peer = node,
-                "collector {node} gets no new blocks for {time:?}, as it is far slower than the others{place}"
-            );
-        }
-    }
-
-    fn usual_order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
+    fn order(&self, route: Route) -> Box<dyn Iterator<Item = usize> + Send + '_> {
         if let Route::Index(stream, turn) = route {
             return Box::new(self.placement.for_indexing(stream, turn));
         }
@@ -281,12 +254,9 @@ impl Collectors {
             }
             on_delay(failure);
         };
-        let (started, (first, _)) = (Instant::now(), self.destination(route));
-        let order = self.order(route);
-        let answer =
-            self.peers.ask_with(order, call, Patience::default(), witnesses, on_status).await?;
-        first.inspect(|&node| self.time_call(node, call, started.elapsed()));
-        Ok(answer)
+        self.peers
+            .ask_with(self.order(route), call, Patience::default(), witnesses, on_status)
+            .await
     }
 
     /// What an `error` of [`Self::ask_each`] means for the step.

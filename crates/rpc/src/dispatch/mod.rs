@@ -6,7 +6,6 @@
 mod collectors;
 mod copies;
 mod lost_source;
-mod outliers;
 mod peers;
 mod placement;
 

@@ -325,14 +325,12 @@ impl Peers {
         witnesses: Witnesses,
         on_status: impl Fn(CallStatus) + Send,
     ) -> Result<(usize, Answer), CallError> {
-        let mut spares_first = !patience.with_silence.is_zero();
-        let mut nodes =
-            last_if(nodes, move |node| !std::mem::take(&mut spares_first) && self.is_suspect(node));
+        let mut next_node = self.suspects_last(nodes, !patience.with_silence.is_zero());
         let (mut attempts, mut updates) = (Vec::<Attempt>::new(), SelectAll::new());
         let (mut errors, mut needs_attempt) = (Vec::new(), true);
         let (mut withdrawn, mut are_all_asked) = (Vec::new(), false);
         loop {
-            if needs_attempt && let Some(node) = withdrawn.pop().or_else(|| nodes.next()) {
+            if needs_attempt && let Some(node) = withdrawn.pop().or_else(&mut next_node) {
                 let attempt = self.attempt(node, call.clone(), !attempts.is_empty(), patience);
                 let (attempt, withdraw) = stream::abortable(attempt);
                 updates.push(attempt);
@@ -435,6 +433,24 @@ impl Peers {
         }
     }
 
+    /// Gives each of `nodes` in turn, but the suspects last. If it `spares_first`, the first keeps its place anyway.
+    fn suspects_last(
+        &self,
+        nodes: impl Iterator<Item = usize>,
+        mut spares_first: bool,
+    ) -> impl FnMut() -> Option<usize> {
+        let (mut nodes, mut suspects) = (nodes.fuse(), std::collections::VecDeque::new());
+        move || {
+            for node in nodes.by_ref() {
+                if std::mem::take(&mut spares_first) || !self.is_suspect(node) {
+                    return Some(node);
+                }
+                suspects.push_back(node);
+            }
+            suspects.pop_front()
+        }
+    }
+
     fn should_hedge(&self, attempts: &[Attempt], call: &Call, patience: Patience) -> bool {
         let newest = attempts.last().expect("one has just been updated");
         let is_working = |it: &&Attempt| !it.is_silent && !self.has_lost_source(it.node);
@@ -521,7 +537,7 @@ impl Peers {
     }
 
     /// Ends a line of the log about `node`. Where nodes come and go, no other process knows it by that number.
-    pub(super) fn place_of(&self, node: usize) -> String {
+    fn place_of(&self, node: usize) -> String {
         self.nodes.lock().unwrap()[node].address().map_or_else(String::new, |it| format!(" ({it})"))
     }
 
@@ -665,23 +681,6 @@ impl Peers {
             (state.is_suspect, state.since) = (false, Instant::now());
         }
     }
-}
-
-/// Gives each of `nodes` in turn, but those last that are `put_off` when their turn comes.
-pub(super) fn last_if(
-    nodes: impl Iterator<Item = usize>,
-    mut put_off: impl FnMut(usize) -> bool,
-) -> impl Iterator<Item = usize> {
-    let (mut nodes, mut last) = (nodes.fuse(), std::collections::VecDeque::new());
-    std::iter::from_fn(move || {
-        for node in nodes.by_ref() {
-            if !put_off(node) {
-                return Some(node);
-            }
-            last.push_back(node);
-        }
-        last.pop_front()
-    })
 }
 
 fn hash(reason: &str) -> u64 {

@@ -53,15 +53,6 @@ fn a_collector_that_is_ten_times_slower_delays_no_trace_for_long() {
     busy().fault(2.0.., Slow(vec![Collector(0)], 10)).waits_at_most(3.0).blames_no_node().check();
 }
 
-#[test]
-fn a_collector_that_stays_far_slower_than_the_others_loses_its_work_until_it_has_recovered() {
-    let script = Script::topic(4).nodes(4, 2).reach_seconds(1.0).lookback_seconds(30.0);
-    let script = script.traffic(0.0..55.0).fault(2.0..30.0, Slow(vec![Collector(0)], 40));
-    let record = script.waits_at_most(5.0).blames_no_node().check();
-    assert_eq!(work_for(&record, Collector(0), 20.0..30.0), 0);
-    assert!(work_for(&record, Collector(0), 50.0..55.0) > 0);
-}
-
 /// It answers probes, so it looks like any collector whose broker is slow.
 #[test]
 fn a_call_to_a_collector_that_alone_has_lost_the_brokers_is_hedged() {
