@@ -188,7 +188,7 @@ was doing other work too. Every answer was right.
 - [The figures of version 15](figures-of-version-15.md): each aim as met or missed, beside the release, the first engine and the Collector.
 - [Why the incident takes more CPU than in version 14](the-incidents-profile.md): the rule for holding, a flat profile, and guesses that gained nothing.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
-- [A slow collector](slow-collectors.md): it gets no new blocks, which eases the wait and does not end it.
+- [A slow collector](slow-collectors.md): two ways to avoid it hit healthy ones, and were taken back.
 - [The highest rate](highest-rate.md): 2M to 6M on many machines, too few shards, and a loss of power.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.

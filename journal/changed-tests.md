@@ -1299,3 +1299,7 @@ An independent check finds it as strict.
 
 On a machine with a load of 150, `a_burst_on_a_bucket_with_a_long_tail_…` twice ended before it had sent a span, as the lab had taken 3 and 6 s too long to generate them.
 The lab now plans 8 s more for that. The traffic, the faults and the demands are unchanged.
+
+## Tests that went with their code
+
+Three unit tests of `etg-lab promises` checked only that command's own reference answer, and were deleted with it. The tests of [avoiding slow collectors](slow-collectors.md) are in its patch.

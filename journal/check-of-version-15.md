@@ -37,3 +37,9 @@ The two runs side by side repeated failed seeds in order to compare the builds, 
 
 The other 134 scenarios of receivers and 80 of streams, and about 600 scripts, were left out for lack of time. Among them are full disks and logs, repairs, damaged stores, ports and TLS without faults, Kubernetes, `early.py`, and the planted faults that test the judges.
 No wait was confirmed on a quiet machine. No real loss of power, and nothing near 2M spans a second, was tried.
+
+## A week's faults
+
+One run of the 42 minutes, on a busy machine and a build without the last fixes to pings and files, marked 5,662 of 87,357 traces, and none was partial.
+2,529 more were not output by its end, as with 436a3c48 when a Collector [stays at a lost machine](senders-gate.md). With those, 9.1% were marked or missing, so the gate of 8.2% is not shown to be met.
+A paused receiver cost 65 s, a cut one 109 s, the slow bucket 75 s, and its 503s 168 s. After the lost machine, all traces waited 25 s until the end.

@@ -36,7 +36,9 @@ Every answer was right, and no trace was marked. In the first new incident the c
 
 **The sale is 13% cheaper, and the incident is slower and dearer than in the release.** The roofline is 1.1 floors in the sale and 1.9 in the incident, and the aims were 2.8 and 5.0.
 In each new incident, a healthy collector was avoided as slow. The likely cause of the repeated reading is that others then read its blocks again: with 16 shards and no avoiding, [collectors took 3.6 floors](#the-number-of-shards).
-65b3b8bb then narrowed the avoiding to new blocks. **It and later commits were not measured here.**
+**The avoiding [was then taken back](slow-collectors.md), so the table's incident is not that of today's build.** That ran once, for 45 s, on another machine of 32 cores whose floor was 808 ns, with the seed 891926358.
+Its longest wait was 10.8 s at the backend and 11.0 s on the page, with a median of 8.4 s. The cluster took 7.8 µs a span, or 9.7 floors, of which collectors took 3.3. The largest node had 416 MB.
+The log was still read 3.1 times, so the avoiding was only a part of that. The rest is not traced, and may come with the further shards.
 
 **Ten minutes of the incident** ran once on the new build, at 1M spans/s, as the generator would need half of the cores at 2M (seed 710620). All 3,724,414 traces were right and unmarked, and the largest node had 448 MB.
 The median wait was 11.6 s and the longest 35.6 s, or 36.7 s on the page. Waits passed 10 s after under three minutes, peaked after six, and were 12 to 20 s from the seventh on. A healthy collector was avoided throughout, and the log was read 4.4 times.
