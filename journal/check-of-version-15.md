@@ -1,6 +1,6 @@
 # A check of version 15
 
-An independent check repeated a part of [the outside checks](../lab/checks/README.md) on df94f390, after the fixes that followed [the previous one](check-of-early-sending-and-keeping.md). The seeds were fresh, and no check was changed.
+An independent check repeated a part of [the outside checks](../lab/checks/README.md) on 333c5e4e, after the fixes that followed [the previous one](check-of-early-sending-and-keeping.md). The seeds were fresh, and no check was changed.
 It took 15 minutes on about ten of 32 cores, with a load average of 27 to 183. So a long wait alone proves little here.
 
 **No trace was lost, doubled, changed, healthy or partial without a mark beyond what the documents allow. No cluster halted, and no node passed its memory budget.** But some marks are needless, `--export-limit` is exceeded, and some waits are far longer than with the release 436a3c48.

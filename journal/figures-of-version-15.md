@@ -15,7 +15,7 @@ Most runs are shorter than their scenario's default, and most rows have one run 
 
 ## Against the release
 
-436a3c48 ("old") and ae8fcffe with the first forms of doubling the shards and avoiding slow collectors ("new") ran in turn. The sale lasted 20 s, with the seeds 710611 to 710613, and the incident 36 s, with 710601 to 710603.
+436a3c48 ("old") and 6cbb965a with the first forms of doubling the shards and avoiding slow collectors ("new") ran in turn. The sale lasted 20 s, with the seeds 710611 to 710613, and the incident 36 s, with 710601 to 710603.
 Every answer was right, and no trace was marked. In the first new incident the cores waited 60 s for their host, and otherwise at most 18 s.
 
 | | Sale, old | Sale, new | Incident, old | Incident, new |

@@ -61,8 +61,8 @@ Contexts are also hashed with AVX2, and decompressors are kept. Neither was meas
 
 | Guess | Result |
 |---|---|
-| The threads that survey rows are the regression, as spans move between the cores' caches | Without them a replay took 2,380 and 2,246, and with them 2,380 and 2,233. In that replay, about half of the surveys were in batches so large that they went to those threads either way. A live assembler took 3% less without them. At 2M a shard's own thread is the limit, so they stay. [The patch](surveys-on-one-thread.patch) applies to 87c6338f |
-| A collector's caches fill three quarters of its budget, beyond which [each buffer of over 1 MB is a mapping of its own](memory-budgets.md), as the log's pages have been since 82fbdb70 | With that bound at five sixths, the kernel took 280 and 329 in place of 324 and 338. The whole gained nothing, and the peak rose from 381 MB to 417 and 422. [The patch](collectors-keep-freed-memory.patch) applies to 87c6338f. It may pay where fresh pages are dearer |
+| The threads that survey rows are the regression, as spans move between the cores' caches | Without them a replay took 2,380 and 2,246, and with them 2,380 and 2,233. In that replay, about half of the surveys were in batches so large that they went to those threads either way. A live assembler took 3% less without them. At 2M a shard's own thread is the limit, so they stay. [The patch](surveys-on-one-thread.patch) applies to 80cf1b1e |
+| A collector's caches fill three quarters of its budget, beyond which [each buffer of over 1 MB is a mapping of its own](memory-budgets.md), as the log's pages have been since 82fbdb70 | With that bound at five sixths, the kernel took 280 and 329 in place of 324 and 338. The whole gained nothing, and the peak rose from 381 MB to 417 and 422. [The patch](collectors-keep-freed-memory.patch) applies to 80cf1b1e. It may pay where fresh pages are dearer |
 | The sets of expected traces should share one hash | 30 in place of 20. It is in 94ac2036, and was taken out again |
 | The log is fetched twice | It is, but mostly for the sake of snapshots, as below |
 
