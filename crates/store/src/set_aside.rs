@@ -50,9 +50,10 @@ pub struct CopiedTrace {
     pub spans: Vec<Vec<u8>>,
 }
 
-/// What the header says about one [`CopiedTrace`].
+/// What the header says about one [`CopiedTrace`]. The release of version 14 takes a third field for damage. No trace of such a
+/// store has a tenant, so none is written there.
 #[derive(Serialize, Deserialize)]
-struct Entry(String, usize, #[serde(default)] Tenant);
+struct Entry(String, usize, #[serde(default, skip_serializing_if = "Tenant::is_none")] Tenant);
 
 impl Store {
     /// What one `share` of `exporter` has set aside, or has inherited.
@@ -116,5 +117,27 @@ impl Store {
     /// Deletes `object`.
     pub async fn delete_set_aside(&self, object: &SetAside) -> Result<(), StoreError> {
         self.delete(&object.name).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The release of version 14 deletes an object whose header it cannot read.
+    #[tokio::test]
+    async fn traces_without_a_tenant_have_the_header_of_version_14() {
+        let (store, exporter) = (Store::in_memory(), ExporterName::Otlp("a".into()));
+        let header_for = async |tenant: &[u8]| {
+            let trace =
+                CopiedTrace { id: "b".into(), tenant: Tenant::named(tenant), spans: vec![vec![1]] };
+            let object = store.write_set_aside(&exporter, Share::WHOLE, &[trace], None).await;
+            let object = object.unwrap();
+            let read = store.read_set_aside(&object).await.unwrap().unwrap();
+            assert_eq!(read[0].tenant, Tenant::named(tenant));
+            store.get_intact(&object.name).await.unwrap().unwrap().header::<serde_json::Value>()
+        };
+        assert_eq!(header_for(b"").await, Some(serde_json::json!([["b", 1]])));
+        assert_eq!(header_for(b"dev").await, Some(serde_json::json!([["b", 1, "dev"]])));
     }
 }

@@ -87,12 +87,15 @@ struct Entry {
     groups: usize,
     /// Its last attempt has stalled, and nothing of it was accepted.
     is_suspect: bool,
+    /// It was damaged at its last attempt.
+    is_unreadable: bool,
 }
 
 impl Entry {
     /// For an `object` that an earlier run or another process has stored.
     fn found(object: SetAside) -> Self {
-        Self { object, failures: 1, tried: 0, due: None, groups: 1, is_suspect: false }
+        let (tried, due, is_suspect, is_unreadable) = Default::default();
+        Self { object, failures: 1, tried, due, groups: 1, is_suspect, is_unreadable }
     }
 }
 
@@ -206,14 +209,7 @@ impl Queue {
         for object in objects {
             let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
             match written {
-                Ok(()) => self.put(Entry {
-                    object,
-                    failures: 1,
-                    tried: 0,
-                    due,
-                    groups,
-                    is_suspect: false,
-                }),
+                Ok(()) => self.put(Entry { due, groups, ..Entry::found(object) }),
                 // A copy that stays is sent twice at worst.
                 Err(_) => _ = self.store.delete_set_aside(&object).await,
             }
@@ -241,7 +237,11 @@ impl Queue {
                 let mut span = Vec::new();
                 Spans::encode(&[(*trace, number..number + 1)], &mut span);
                 bytes += span.len();
-                match traces.last_mut().filter(|last| last.id == trace.trace_id()) {
+                // An early piece may have another tenant than its released trace.
+                let is_same = |it: &&mut CopiedTrace| {
+                    it.id == trace.trace_id() && it.tenant == *trace.tenant()
+                };
+                match traces.last_mut().filter(is_same) {
                     Some(last) => last.spans.push(span),
                     None => traces.push(CopiedTrace {
                         id: trace.trace_id(),
@@ -331,7 +331,7 @@ impl Queue {
 
     async fn attempt(
         &self,
-        Entry { object, failures, tried, groups, is_suspect, .. }: Entry,
+        Entry { object, failures, tried, groups, is_suspect, is_unreadable, .. }: Entry,
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Tally, ExportError> {
@@ -351,11 +351,18 @@ impl Queue {
                 self.list().await?;
                 return Ok(Tally::default());
             }
+            // A later read may succeed, or an operator may restore it. So only an operator gives it up.
             Err(StoreError::Damaged { .. }) => {
-                job.health.count_expired(object.spans);
-                self.lose_pieces(object.pieces);
-                self.delete(&object, job).await?;
-                error!("{} spans are lost to this export: {object} is damaged", object.spans);
+                delivery.last_failure = format!("nothing, as {object} cannot be read");
+                if !is_unreadable {
+                    self.lose_pieces(object.pieces);
+                    error!(
+                        "{object} cannot be read; restore it, or delete it to give its {} spans up",
+                        object.spans
+                    );
+                }
+                let due = Some(Instant::now() + RETRY_BACKOFF_MAX);
+                self.put(Entry { due, is_unreadable: true, ..Entry::found(object) });
                 return Ok(Tally::default());
             }
             Err(error) => return Err(error.into()),
@@ -400,7 +407,7 @@ impl Queue {
         let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
         let (groups, is_suspect) = (tally.next_groups(), tally.has_stalled && tally.accepted == 0);
         for object in objects {
-            self.put(Entry { object, failures, tried, due, groups, is_suspect });
+            self.put(Entry { failures, tried, due, groups, is_suspect, ..Entry::found(object) });
         }
         Ok(tally)
     }

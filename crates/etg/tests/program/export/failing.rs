@@ -147,6 +147,30 @@ fn a_trace_that_alone_fails_leaves_a_warning_and_is_sent_until_it_is_accepted() 
 }
 
 #[test]
+fn a_copy_that_cannot_be_read_is_kept_and_is_sent_once_it_is_restored() {
+    let (world, (receiver, is_picky)) = (World::new(1), picky_backend(Answer::Fail));
+    let mut up = world.up_live(shares::IN_TIME);
+    let exporter = export(&world, &receiver, "http", "");
+    set_one_aside(&world, &receiver, "bad", "1");
+    // Once the checkpoint has passed the trace, the copy is all that the export has of it.
+    linger(3);
+    drop(exporter);
+    world.end_streams();
+    up.succeeds();
+    is_picky.store(false, SeqCst);
+    let folder = fs::read_dir(world.path("store/exports/http/set-aside")).unwrap();
+    let copies = BTreeMap::from_iter(folder.flatten().map(|it| (it.path(), fs::read(it.path()))));
+    copies.keys().for_each(|path| fs::write(path, "damaged").unwrap());
+    assert!(export(&world, &receiver, "http", "").fails().contains("cannot be read"));
+    for (path, bytes) in copies {
+        assert!(path.exists(), "it was deleted");
+        fs::write(path, bytes.unwrap()).unwrap();
+    }
+    export(&world, &receiver, "http", "").succeeds();
+    assert_has_all(&world, &receiver);
+}
+
+#[test]
 fn neither_a_giant_trace_nor_hundreds_in_a_row_that_fail_block_the_export() {
     let (world, (receiver, is_picky)) = (World::new(2), picky_backend(Answer::Fail));
     append_trace(&world, "bad", 20, 1_000_000);

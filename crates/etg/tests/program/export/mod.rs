@@ -19,6 +19,7 @@ mod routing;
 mod sampled;
 mod shares;
 mod stalls;
+mod tenants;
 mod topic;
 
 use std::collections::BTreeMap;
