@@ -9,20 +9,20 @@ use super::receiver::{Answer, Receiver};
 use super::*;
 use crate::harness::Process;
 
-const IN_TIME: &str =
+pub const IN_TIME: &str =
     "--input otlp-json --collectors 1 --assemblers 1 --reach-time 300ms --hold 0s --lookback 10m";
 const IN_LINES: &str = "--input otlp-json --collectors 1 --reach 500";
 const KEEP: &str = "--keep-percent 100";
-const PAY: &str = r#"--where resource.attributes["service.name"]=="pay""#;
-const OK: u8 = 0;
-const ERROR: u8 = 2;
+pub const PAY: &str = r#"--where resource.attributes["service.name"]=="pay""#;
+pub const OK: u8 = 0;
+pub const ERROR: u8 = 2;
 
-fn trace_id(number: u64) -> String {
+pub fn trace_id(number: u64) -> String {
     format!("{number:032x}")
 }
 
 /// A resource with spans of each of `traces`, which start in the order of their `ids`.
-fn spans(place: [&str; 2], traces: Range<u64>, ids: Range<u64>, code: u8) -> Value {
+pub fn spans(place: [&str; 2], traces: Range<u64>, ids: Range<u64>, code: u8) -> Value {
     let span = |trace: u64, id: u64| {
         json!({
             "traceId": trace_id(trace), "spanId": format!("{id:016x}"), "name": "op",
@@ -36,12 +36,12 @@ fn spans(place: [&str; 2], traces: Range<u64>, ids: Range<u64>, code: u8) -> Val
     json!({"resource": {"attributes": attributes}, "scopeSpans": [{"spans": spans}]})
 }
 
-fn send(world: &World, resources: &[Value]) {
+pub fn send(world: &World, resources: &[Value]) {
     world.append(0, format!("{}\n", json!({"resourceSpans": resources})));
 }
 
 /// Waits until `etg cat` prints so many `records` with these `flags`.
-fn await_stored(world: &World, up: &mut Process, flags: &str, records: usize) {
+pub fn await_stored(world: &World, up: &mut Process, flags: &str, records: usize) {
     up.runs_until("the output", || {
         let mut cat = world.etg(&format!("cat --store store --format otlp-json {flags}"));
         cat.succeeds().stdout().iter().filter(|&&it| it == b'\n').count() >= records
@@ -49,7 +49,7 @@ fn await_stored(world: &World, up: &mut Process, flags: &str, records: usize) {
 }
 
 /// The number of each trace in `spans`, and how many spans it has. It fails if one came twice.
-fn sizes(spans: SpanIds) -> Vec<(u64, usize)> {
+pub fn sizes(spans: SpanIds) -> Vec<(u64, usize)> {
     let size = |(id, spans): (String, Vec<String>)| {
         assert_eq!(BTreeSet::from_iter(&spans).len(), spans.len(), "{id} has a span twice");
         (u64::from_str_radix(&id, 16).unwrap(), spans.len())
@@ -57,12 +57,12 @@ fn sizes(spans: SpanIds) -> Vec<(u64, usize)> {
     spans.into_iter().map(size).collect()
 }
 
-fn accepting() -> Receiver {
+pub fn accepting() -> Receiver {
     Receiver::start(|_, _| Answer::Accept)
 }
 
 /// The traces that were accepted under each value of the header `x-tenant`.
-fn by_tenant(receiver: &Receiver) -> BTreeMap<String, Vec<(u64, usize)>> {
+pub fn by_tenant(receiver: &Receiver) -> BTreeMap<String, Vec<(u64, usize)>> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for call in receiver.calls().into_iter().filter(|it| it.answer == Answer::Accept) {
         let tenant = call.headers["x-tenant"].to_str().unwrap().to_owned();
@@ -201,7 +201,7 @@ fn each_request_has_the_traces_of_the_tenant_that_its_header_names() {
             ("prod", vec![(1, 3)]),
             ("staging", vec![(2, 2), (6, 20_000)]),
             ("none", vec![(3, 2), (4, 1)]),
-            ("%C3%A9%0D%0Ax: 1", vec![(5, 1)]),
+            ("!C3!A9!0D!0Ax!3A!201", vec![(5, 1)]),
         ];
         assert_eq!(by_tenant(&receiver), expected.map(|(it, traces)| (it.into(), traces)).into());
     }
