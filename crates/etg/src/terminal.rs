@@ -51,10 +51,30 @@ pub fn time(micros: u64) -> String {
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(micros)).to_string()
 }
 
-/// Prints styled text, whose untrusted parts the caller must have escaped. Colours are removed if
+/// Prints styled text, whose untrusted parts the caller should have escaped. Colours are removed if
 /// the output is not a terminal.
 pub fn print(text: &str) -> Result<()> {
+    let text = with_only_styles(text);
     ignore_closed(anstream::stdout().write_all(text.as_bytes()).map_err(Into::into))
+}
+
+/// Escapes every control character but line ends, tabs and those that begin a style. So the name of a file or a span
+/// that a caller has failed to escape can do no more than change a colour.
+fn with_only_styles(text: &str) -> String {
+    let begins_style = |at: usize| {
+        let after = text[at..].strip_prefix("\x1b[");
+        after.is_some_and(|it| {
+            it.trim_start_matches(|c: char| c.is_ascii_digit() || c == ';').starts_with('m')
+        })
+    };
+    let mut safe = String::with_capacity(text.len());
+    for (at, character) in text.char_indices() {
+        match character.is_control() && !matches!(character, '\n' | '\t') && !begins_style(at) {
+            true => safe.extend(character.escape_debug()),
+            false => safe.push(character),
+        }
+    }
+    safe
 }
 
 /// Prints a line about a command's work, which goes on even if nobody reads it. `println!` would panic then.
@@ -100,5 +120,20 @@ impl<W: Write> Write for Sanitized<W> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.0.flush()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn styled_text_keeps_no_other_sequence() {
+        let styled = format!("{RED}a{RED:#}\n");
+        assert_eq!(with_only_styles(&styled), styled);
+        assert_eq!(
+            with_only_styles("\x1b]2;a\x07\x1b[2J\u{9b}m\r"),
+            r"\u{1b}]2;a\u{7}\u{1b}[2J\u{9b}m\r"
+        );
     }
 }

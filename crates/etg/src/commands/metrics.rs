@@ -81,7 +81,9 @@ pub async fn run(args: Args) -> Result<()> {
         let (store, manifest) = args.store.open().await?;
         ensure!(has_counted(&store, &manifest).await?, NOT_COUNTED);
         let totals = store.span_totals().await?.unwrap_or_default();
-        return terminal::print(&as_prometheus_text(&totals.to_open_metrics(&naming)));
+        return terminal::print_raw(
+            as_prometheus_text(&totals.to_open_metrics(&naming)).as_bytes(),
+        );
     }
     let target = args.send_to.as_deref().map(|url| target(url, args.protocol)).transpose()?;
     let (sender, page) = (target.map(MetricsSender::new).transpose()?, Arc::new(Page::default()));

@@ -357,6 +357,20 @@ fn nor_is_one_in_the_json_of_the_groups() {
 }
 
 #[test]
+fn nor_is_one_in_the_span_metrics_and_a_pipe_gets_their_labels_as_they_are() {
+    const NAME: &str = "a\x1b]2;owned\x07";
+    let world = World::new(1);
+    let span = serde_json::json!({"traceId": format!("{:032x}", 1), "name": NAME});
+    let request = serde_json::json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]});
+    world.append(0, format!("{request}\n"));
+    world.up("--input otlp-json --collectors 1 --reach-time 200ms --span-metrics").succeeds();
+    assert!(printed(&world, "metrics").contains(NAME));
+    let Some(terminal) = Terminal::open(&world, "etg metrics --store store") else { return };
+    assert!(terminal.await_text("finished").contains(r"a\u{1b}]2;owned\u{7}"));
+    assert!(!terminal.tmux(&["display", "-p", "#{pane_title}"]).contains("owned"));
+}
+
+#[test]
 fn top_follows_a_cluster_through_a_restart_and_a_new_store() {
     let world = World::new(2);
     let _up = world.up_live(FLAGS);
