@@ -27,7 +27,14 @@ pub fn read(words: &[String], input: impl Read) -> Result<Vec<TraceId>> {
     let texts = words.iter().map(|it| if it == "-" { &piped[..] } else { it });
     let is_separator = |it: char| it.is_whitespace() || ",;\"'`[]()<>\u{feff}\u{200b}".contains(it);
     let (mut ids, mut seen) = (Vec::new(), HashSet::new());
-    for text in texts.flat_map(|it| it.split(is_separator)).filter(|it| !it.is_empty()) {
+    let words_of = |line| {
+        let mut words = Vec::from_iter(str::split(line, is_separator).filter(|it| !it.is_empty()));
+        if words.iter().any(|it| is_x_ray_root(it)) {
+            words.retain(|it| is_x_ray_root(it) || !is_of_x_ray_header(it));
+        }
+        words
+    };
+    for text in texts.flat_map(str::lines).flat_map(words_of) {
         let id = parse(text).with_context(|| {
             let text = String::from_iter(text.chars().take(100));
             format!("{text:?} is no trace ID, which has up to 32 hex digits and is not 0; nothing is kept")
@@ -36,6 +43,15 @@ pub fn read(words: &[String], input: impl Read) -> Result<Vec<TraceId>> {
     }
     ensure!(!ids.is_empty(), "no trace ID was given");
     Ok(ids)
+}
+
+fn is_x_ray_root(word: &str) -> bool {
+    word.to_ascii_lowercase().starts_with("root=1-")
+}
+
+/// Whether `word` is the name of AWS X-Ray's header, or can be one of its fields, to which applications may add their own.
+fn is_of_x_ray_header(word: &str) -> bool {
+    word.eq_ignore_ascii_case("x-amzn-trace-id:") || word.contains('=') && parse(word).is_none()
 }
 
 fn parse(text: &str) -> Option<TraceId> {
@@ -92,6 +108,9 @@ mod tests {
             "0af7651916cd43dd8448eb211c80319c-b7ad6b7169203331-1",
             "af7651916cd43dd8448eb211c80319c:b7ad6b7169203331:0:1",
             "Root=1-0af76519-16cd43dd8448eb211c80319c",
+            "Root=1-0af76519-16cd43dd8448eb211c80319c;Parent=b7ad6b7169203331;Sampled=1",
+            "Self=1-67891234-12456789abcdef012345678;Root=1-0af76519-16cd43dd8448eb211c80319c;App=a",
+            "X-Amzn-Trace-Id: Root=1-0af76519-16cd43dd8448eb211c80319c; Sampled=?; Lineage=a87bd80c:1",
             "0af76519-16cd-43dd-8448-eb211c80319c",
             "CvdlGRbNQ92ESOshHIAxnA==",
             "http://localhost:16686/trace/0af7651916cd43dd8448eb211c80319c?span=1#top",
