@@ -22,12 +22,19 @@ use crate::usage::in_one_line;
 pub const VARIABLE: &str = "ETG_CONFIG";
 /// These commands create their own streams and clusters, so top-level keys do not apply to them.
 const SELF_CONTAINED: [&str; 2] = ["generate", "demo"];
-/// For `etg up` these flags are counts, whereas for the other commands they are lists of addresses.
-const NOT_FOR_UP: [&str; 2] = ["collectors", "assemblers"];
-/// At the top, this key is about the nodes' network. It must not also open the page, which shows every trace.
-const NOT_FOR_QUERY: &str = "no-tls";
-/// At the top, this key says that the streams grow. For `etg cat` it would mean never to return.
-const NOT_FOR_CAT: &str = "follow";
+/// Commands that take a key only from their own sections. At the top of a file, it is meant for other commands.
+const NOT_FROM_THE_TOP: [(&str, &str); 6] = [
+    // For `etg up` these are counts, whereas for the other commands they are lists of addresses.
+    ("up", "collectors"),
+    ("up", "assemblers"),
+    // This is about the nodes' network. It must not also open the page, which shows every trace.
+    ("query", "no-tls"),
+    // This says that the streams grow. For `etg cat` it would mean never to return.
+    ("cat", "follow"),
+    // These choose what `etg cat` prints. An exporter would pass the traces of the other class for good.
+    ("export", "class"),
+    ("keep", "since"),
+];
 /// These lists add up, from the top of the file, its section and the command line. If one replaced another, what that names would be stored.
 const CUMULATIVE: [&str; 3] = ["redact", "redact-matches", "redact-by-hash"];
 
@@ -187,10 +194,9 @@ impl Config {
             let Some(table) = section else { break };
             let is_meant = |key: &str| match names.first() {
                 _ if depth > 0 => true,
-                Some(&"up") => !NOT_FOR_UP.contains(&key),
-                Some(&"query") => key != NOT_FOR_QUERY,
-                Some(&"cat") => key != NOT_FOR_CAT,
-                Some(name) => !SELF_CONTAINED.contains(name),
+                Some(name) => {
+                    !SELF_CONTAINED.contains(name) && !NOT_FROM_THE_TOP.contains(&(name, key))
+                }
                 None => false,
             };
             keys.extend(table.iter().filter(|(key, _)| is_meant(key)));
@@ -309,5 +315,37 @@ mod tests {
         assert_eq!(flags, ["--id=2", "--redact=a", "--redact=b"]);
         let flags = config.flags(&crate::cli::definition(), &["up"]).unwrap();
         assert_eq!(flags, ["--redact=a", "--redact=b"]);
+    }
+
+    /// For each release, the keys that it knew, each with the commands that had such a flag.
+    const RELEASED_KEYS: [&str; 2] = [
+        include_str!("../tests/top-level-keys/14.txt"),
+        include_str!("../tests/top-level-keys/15.txt"),
+    ];
+    /// These mean the same to every command, so a further one may take them.
+    const OF_ONE_MEANING: [&str; 5] = ["store", "streams", "kafka-config", "tls", "memory"];
+
+    #[test]
+    fn no_key_at_the_top_of_an_earlier_releases_file_reaches_a_further_command() {
+        let cli = crate::cli::definition();
+        let mut commands = Vec::new();
+        for command in cli.get_subcommands() {
+            commands.push(vec![command.get_name()]);
+            commands.extend(
+                command.get_subcommands().map(|it| vec![command.get_name(), it.get_name()]),
+            );
+        }
+        let mut gained = Vec::new();
+        for line in RELEASED_KEYS.iter().flat_map(|it| it.lines()) {
+            let (key, known) = line.split_once(' ').unwrap();
+            let config = Config { table: format!("{key} = 'x'").parse().unwrap() };
+            for names in commands.iter().filter(|_| !OF_ONE_MEANING.contains(&key)) {
+                let is_known = known.split(' ').any(|it| it == names.join("."));
+                if !is_known && !config.flags(&cli, names).unwrap().is_empty() {
+                    gained.push(format!("{key} for {}", names.join(" ")));
+                }
+            }
+        }
+        assert_eq!(gained, [""; 0], "add these to NOT_FROM_THE_TOP");
     }
 }
