@@ -335,11 +335,8 @@ impl Queue {
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Tally, ExportError> {
-        let traces = match retry_while_unavailable(async || {
-            self.store.read_set_aside(&object).await
-        })
-        .await
-        {
+        let read = async || self.store.read_set_aside(&object).await;
+        let traces = match retry_while_unavailable(read).await {
             Ok(Some(traces)) => traces,
             Ok(None) => {
                 warn!(
