@@ -26,7 +26,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 Span = dict[str, object]
-INTERNAL, SERVER, CLIENT, CONSUMER = 1, 2, 3, 5
+INTERNAL, SERVER, CLIENT, PRODUCER, CONSUMER = 1, 2, 3, 4, 5
 NODES = "--collectors 1 --assemblers 2"
 JSON = {"Content-Type": "application/json"}
 
@@ -61,8 +61,9 @@ def timeout(trace: int, host: str = "seats") -> list[Span]:
     return [span(trace, 1, 0, SERVER), call]
 
 
-def request(spans: list[Span], service: str = "shop") -> bytes:
-    resource = {"attributes": [attribute("service.name", service)]}
+def request(spans: list[Span], service: str = "shop", tenant: str = "") -> bytes:
+    environment = [attribute("deployment.environment.name", tenant)] if tenant else []
+    resource = {"attributes": [attribute("service.name", service), *environment]}
     return json.dumps({"resourceSpans": [{"resource": resource, "scopeSpans": [{"spans": spans}]}]}).encode()
 
 
@@ -93,11 +94,11 @@ def fetch(url: str, body: bytes | None = None) -> bytes | None:
 
 
 class Backend(BaseHTTPRequestHandler):
-    """An OTLP backend that accepts everything."""
+    """An OTLP backend that accepts everything but the tenant `refused`."""
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_response(200)
+        self.send_response(400 if self.headers["X-Scope-OrgID"] == "refused" else 200)
         self.send_header("Content-Type", "application/x-protobuf")
         self.send_header("Content-Length", "0")
         self.end_headers()
@@ -129,8 +130,8 @@ class World:
         (self.root / "printed/address").write_text(self.address)
         return self.start(f"up --run-dir run --listen-otlp {self.address} {NODES} {flags}")
 
-    def send(self, spans: list[Span], service: str = "shop") -> None:
-        url, body = f"http://{self.address}/v1/traces", request(spans, service)
+    def send(self, spans: list[Span], service: str = "shop", tenant: str = "") -> None:
+        url, body = f"http://{self.address}/v1/traces", request(spans, service, tenant)
         wait_for("an acknowledgement", lambda: fetch(url, body) is not None)
 
     def append(self, stream: int, data: bytes) -> None:
@@ -150,13 +151,13 @@ class World:
             if role in (None, node["role"]):
                 os.kill(node["pid"], number)
 
-    def export(self) -> None:
-        """Leaves the checkpoint of the exporter `backend` behind all traces so far."""
+    def export(self, flags: str = "--name backend", seconds: int = 5) -> None:
+        """Leaves the checkpoint of an exporter behind all traces so far."""
         with HTTPServer(("127.0.0.1", 0), Backend) as server:
             threading.Thread(target=server.serve_forever, daemon=True).start()
             to = f"http://127.0.0.1:{server.server_port}"
-            exporter = self.start(f"export otlp --protocol http --name backend --to {to}")
-            time.sleep(5)
+            exporter = self.start(f"export otlp --protocol http {flags} --to {to}")
+            time.sleep(seconds)
             exporter.kill()
             server.shutdown()
         (self.root / "printed/exported").write_bytes(self.run("cat --format items").stdout)
@@ -444,6 +445,104 @@ def sharded(world: World) -> None:
             follower.send_signal(signal.SIGSTOP)
 
 
+def exit_of(trace: int, kind: int, tags: dict[str, str], failed: bool = False) -> list[Span]:
+    """A failed request, and its call or message with these attributes."""
+    attributes = [attribute(key, value) for key, value in tags.items()]
+    return [*exception(trace), span(trace, 2, 1, kind, failed) | {"attributes": attributes}]
+
+
+def lessons(world: World) -> None:
+    """From version 14: traces 1 and 2 are held only by what was learned about an address and a queue with a number in its name."""
+    queue = {"messaging.system": "kafka", "messaging.destination.name": "orders-17"}
+    answered = {"http.request.method": "GET", "http.response.status_code": "500"}
+
+    def consume(trace: int, number: int, group: str) -> None:
+        tags = queue | {"messaging.consumer.group.name": group}
+        world.send([span(trace, number, 2, CONSUMER) | {"attributes": [attribute(*it) for it in tags.items()]}], group)
+
+    world.receive("--reach-time 1s --lookback 10m --hold 10m")
+    for trace in range(100, 140):
+        world.send(exit_of(trace, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True))
+        world.send([span(trace, 3, 2, SERVER)], "stock")
+        world.send(exit_of(trace + 100, PRODUCER, queue))
+        consume(trace + 100, 4, "a")
+        consume(trace + 100, 3, "b")
+        time.sleep(0.2)
+    world.await_trace(239)
+    time.sleep(5)
+    world.send(exit_of(1, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True) + exit_of(2, PRODUCER, queue))
+    consume(2, 4, "a")
+    # Only a window with something in it saves the tables.
+    for trace in range(400, 408):
+        world.send([span(trace, 1, 0, SERVER)])
+        time.sleep(1)
+
+
+def unanswered(world: World) -> None:
+    """From version 14: a file whose traces have calls that the rules of the versions judge differently."""
+    call = {"http.request.method": "GET", "server.address": "bank"}
+    shapes = [{"error.type": "ConnectTimeout"}, {"http.response.status_code": "503"}, {"error.type": "timeout"}]
+    world.append(0, request(exception(1)) + b"\n")
+    world.start(f"up --run-dir run --streams streams --follow --input otlp-json --reach-time 300ms --hold 2s {NODES}")
+    for trace in range(2, 14):
+        world.append(0, request(exit_of(trace, CLIENT, call | shapes[trace % 3], failed=True)) + b"\n")
+        time.sleep(0.5)
+    time.sleep(5)
+    for trace in [20, 21]:
+        world.append(0, request(exception(trace)) + b"\n")
+        world.await_trace(trace)
+
+
+def tenants(world: World) -> None:
+    """From version 15: two exporters, of which one has set traces aside and one has chosen traces, and a trace that took its sampled spans."""
+    (world.root / "printed/policies.yaml").write_text(POLICIES)
+    world.receive("--reach-time 300ms --lookback 3s --hold 2s --policies printed/policies.yaml")
+    world.send([span(9, 1, 0, SERVER)], "gold", "taken")
+    world.await_trace(9, "--class sampled")
+    for trace in [1, 2]:
+        world.send(exception(trace), tenant="refused")
+        world.send(exception(trace + 2), "chosen", "accepted")
+        world.send(exception(trace + 4), tenant="accepted")
+    for trace in range(100, 112):
+        world.send([span(trace, 1, 0, SERVER)])
+        time.sleep(1)
+    world.send([span(9, 2, 1, INTERNAL, failed=True)], "gold", "taken")
+    world.await_trace(9)
+    world.export("--name backend --tenant-header X-Scope-OrgID", seconds=20)
+    world.export('--name chosen --where resource.attributes["service.name"]=="chosen"')
+    (world.root / "printed/sampled").write_bytes(world.run("cat --format items --class sampled").stdout)
+
+
+def rotate(world: World, flags: str) -> None:
+    """Both files are renamed twice, and once more after the kill. Each time, the cluster had read all but their last lines."""
+
+    def rename(number: int) -> None:
+        for path in list(world.root.glob("streams/*.log")):
+            path.rename(f"{path}-2025010{number}")
+
+    write_lines(world, range(1, 26))
+    world.start(f"up --run-dir run --streams streams --follow {flags} {NODES}")
+    for number in [1, 2]:
+        world.await_trace(number * 25 // 3 * 3 - 15)
+        rename(number)
+        write_lines(world, range(number * 25 + 1, number * 25 + 26))
+    world.await_trace(60)
+    world.kill()
+    write_lines(world, range(76, 86))
+    rename(3)
+    write_lines(world, range(86, 101))
+
+
+def rotated(world: World) -> None:
+    """From version 15: as `lines`, in rotated files."""
+    rotate(world, "--reach 10")
+
+
+def rotated_in_time(world: World) -> None:
+    """From version 15: the same with a reach in time."""
+    rotate(world, "--reach-time 300ms --lookback 10m")
+
+
 def ended(world: World) -> None:
     """Files of lines that were read to their end, with an error rule."""
     write_lines(world, range(7, 41))
@@ -581,7 +680,7 @@ def given_up(world: World) -> None:
 
 # Those that open in place, and are made by default. The others are for `etg migrate`.
 ALL = [requests, gap, outage, learned, short_log, lines, lines_in_time, exposed, told, sampled, sampled_short_log]
-ALL += [sharded]
+ALL += [sharded, lessons, unanswered, tenants, rotated, rotated_in_time]
 TO_MIGRATE = [ended, unfinished, json_in_time, late_lines, ahead, dropped, changed_rules, other_matches, freed, given_up]
 STORES = {it.__name__: it for it in ALL + TO_MIGRATE}
 

@@ -8,15 +8,16 @@ use std::process::Command;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_store::Store;
 
-use crate::export::receiver::{Answer, Receiver};
+use crate::export::receiver::{Answer, Call, Receiver};
+use crate::export::span_ids;
 use crate::harness::{Sender, World, wait_for};
 use crate::hold::{callee, cat, exception, failed, span};
 use crate::query::Query;
 
-const VERSIONS: [u64; 5] = [10, 11, 12, 13, 14];
+const VERSIONS: [u64; 6] = [10, 11, 12, 13, 14, 15];
 pub const NEWEST: u64 = etg_core::Version::NEWEST.0 as u64;
 /// Each store with its version, and the first window whose spans its streams still have.
-const STORES: [(u64, &str, u64); 47] = [
+const STORES: &[(u64, &str, u64)] = &[
     (10, "requests", 0),
     (10, "gap", 1),
     (10, "outage", 0),
@@ -64,6 +65,24 @@ const STORES: [(u64, &str, u64); 47] = [
     (14, "told", 0),
     (14, "sampled", 0),
     (14, "sharded", 0),
+    (14, "lessons", 0),
+    (14, "unanswered", 0),
+    (15, "requests", 0),
+    (15, "gap", 2),
+    (15, "outage", 0),
+    (15, "learned", 0),
+    (15, "short_log", 15),
+    (15, "lines", 0),
+    (15, "lines_in_time", 0),
+    (15, "exposed", 0),
+    (15, "told", 0),
+    (15, "sampled", 0),
+    (15, "sharded", 0),
+    (15, "lessons", 0),
+    (15, "unanswered", 0),
+    (15, "tenants", 0),
+    (15, "rotated", 0),
+    (15, "rotated_in_time", 0),
 ];
 pub const LONG: &str = "--reach-time 300ms --lookback 10m --hold 10m";
 
@@ -139,7 +158,7 @@ pub fn version_of(world: &World) -> u64 {
 
 #[test]
 fn each_is_read_as_the_release_read_it_and_is_left_as_it_was() {
-    for (version, name, _) in STORES {
+    for &(version, name, _) in STORES {
         let world = unpack(version, name);
         assert!(begins_as_then(&world), "{version}/{name}");
         let json = world.etg("cat --store store --format otlp-json").succeeds().stdout();
@@ -187,8 +206,9 @@ fn is_repaired(world: &World, lose: impl FnOnce()) -> bool {
 /// No rule that bears on these stores of lines has changed.
 #[test]
 fn every_part_is_rebuilt_as_it_was_or_is_refused_if_a_rule_has_changed() {
-    // The open windows of that store are left to its cluster.
-    for (version, name, first) in STORES.into_iter().filter(|it| it.1 != "sharded") {
+    // The open windows of the first are left to its cluster, and the log of the second has dropped its input.
+    let stores = STORES.iter().filter(|it| !["sharded", "tenants"].contains(&it.1));
+    for &(version, name, first) in stores {
         let world = unpack(version, name);
         let is_repaired = is_repaired(&world, || lose_parts(&world, first));
         println!("{version}/{name}: {is_repaired}");
@@ -290,9 +310,13 @@ fn a_store_is_resumed_in_the_middle_of_an_outage_or_with_learned_verdicts() {
 #[test]
 fn files_of_lines_are_resumed() {
     let stores = [("lines", "--reach 10"), ("lines_in_time", "--reach-time 300ms --lookback 10m")];
-    for (version, (name, flags)) in in_each_version(stores) {
+    let rotated = [(15, ("rotated", stores[0].1)), (15, ("rotated_in_time", stores[1].1))];
+    for (version, (name, flags)) in in_each_version(stores).chain(rotated) {
         let world = unpack(version, name);
-        world.up(&format!("{flags} --collectors 1")).succeeds();
+        // Only a run that follows the files takes in the one that has rotated since the kill.
+        let follow = if name.starts_with("rotated") { "--follow" } else { "" };
+        (0..2).filter(|_| !follow.is_empty()).for_each(|it| world.end_stream(it));
+        world.up(&format!("{flags} --collectors 1 {follow}")).succeeds();
         assert!(!begins_as_then(&world));
         assert_eq!(version_of(&world), NEWEST);
         let output = String::from_utf8(world.cat()).unwrap();
@@ -335,6 +359,33 @@ fn the_exporter_and_the_page_go_on_from_their_checkpoints() {
 }
 
 #[test]
+fn exporters_go_on_with_what_they_had_set_aside_and_with_the_traces_that_they_had_chosen() {
+    let world = unpack(15, "tenants");
+    let flags = "--reach-time 300ms --lookback 3s --hold 2s --policies printed/policies.yaml";
+    let late = [3, 5].map(|trace| failed(span(trace, 2, 1, SpanKind::Internal)));
+    let spans = [late.as_slice(), &[exception(30)]].concat();
+    assert_eq!(resume(&world, flags, &spans), ["30:1", "3:2 5:2"]);
+    assert!(cat(&world, "").0.contains(&"9:1,2".into()));
+    let export = |flags: &str| {
+        let backend = Receiver::start(|_, _| Answer::Accept);
+        let to = format!("--protocol http --to http://127.0.0.1:{}", backend.port);
+        world.etg(&format!("export otlp --store store {to} {flags}")).succeeds();
+        let tenant = |it: &Call| Some(it.headers.get("x-scope-orgid")?.to_str().ok()?.to_owned());
+        let calls = backend.calls().into_iter().map(|it| (tenant(&it), span_ids([it.request])));
+        let traces = calls.flat_map(|(tenant, sent)| {
+            sent.into_keys().map(move |id| (u128::from_str_radix(&id, 16).unwrap(), tenant.clone()))
+        });
+        BTreeMap::from_iter(traces)
+    };
+    let sent = export("--name backend --tenant-header X-Scope-OrgID");
+    assert_eq!(Vec::from_iter(sent.keys().copied()), [1, 2, 3, 5, 30]);
+    let tenants = [1, 2, 3, 5].map(|it| sent[&it].as_deref().unwrap());
+    assert_eq!(tenants, ["refused", "refused", "accepted", "accepted"]);
+    let chosen = export(r#"--name chosen --where resource.attributes["service.name"]=="chosen""#);
+    assert_eq!(Vec::from_iter(chosen.into_keys()), [3]);
+}
+
+#[test]
 fn notes_of_open_ends_and_the_pin_of_an_exporter_are_read() {
     let tree = unpack(11, "learned").etg("cat --store store --format tree").succeeds().stdout();
     assert!(String::from_utf8(tree).unwrap().contains("No span from"));
@@ -349,7 +400,7 @@ fn notes_of_open_ends_and_the_pin_of_an_exporter_are_read() {
 fn a_trace_that_was_exposed_gets_the_span_of_its_sender() {
     let flags = "--reach-time 5s --lookback 2h --hold 1h --failover 10m";
     let spans = [span(10, 2, 1, SpanKind::Internal)];
-    for version in [11, 12, 13, 14] {
+    for version in [11, 12, 13, 14, 15] {
         assert_eq!(resume(&unpack(version, "exposed"), flags, &spans), ["10:1,2 30:1", ""]);
     }
 }
@@ -536,7 +587,7 @@ fn a_page_exits_once_a_newer_release_has_upgraded_its_store() {
 fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
     // Each waits for 30 s of calm.
     std::thread::scope(|scope| {
-        for version in [11, 12, 13, 14] {
+        for version in [11, 12, 13, 14, 15] {
             scope.spawn(move || is_told_only_of_the_end(&unpack(version, "told")));
         }
     });

@@ -103,15 +103,17 @@ fn the_version_does_not_rise_beside_an_older_page() {
 
 #[test]
 fn open_windows_of_which_only_some_shards_have_their_parts_are_finished() {
-    let world = unpack(14, "sharded");
-    let callees = Vec::from_iter((1..=200).step_by(2).map(callee));
-    assert_eq!(resume(&world, crate::old_stores::LONG, &callees)[1], "");
-    let expected =
-        (1..=200).map(|id| if id % 2 == 1 { format!("{id}:1,2,3") } else { format!("{id}:1") });
-    let (mut expected, mut traces) = (Vec::from_iter(expected), cat(&world, "").0);
-    expected.sort();
-    traces.sort();
-    assert_eq!(traces, expected);
+    for version in [14, 15] {
+        let world = unpack(version, "sharded");
+        let callees = Vec::from_iter((1..=200).step_by(2).map(callee));
+        assert_eq!(resume(&world, crate::old_stores::LONG, &callees)[1], "");
+        let expected =
+            (1..=200).map(|id| if id % 2 == 1 { format!("{id}:1,2,3") } else { format!("{id}:1") });
+        let (mut expected, mut traces) = (Vec::from_iter(expected), cat(&world, "").0);
+        expected.sort();
+        traces.sort();
+        assert_eq!(traces, expected);
+    }
 }
 
 #[test]

@@ -32,7 +32,7 @@ use crate::harness::{Traffic, World, linger, noise};
 use crate::hold;
 
 /// The IDs of each trace's spans, all as OTLP has them in hex.
-type SpanIds = BTreeMap<String, Vec<String>>;
+pub type SpanIds = BTreeMap<String, Vec<String>>;
 
 /// Each trace in the store: its ID and its lines.
 fn stored_traces(world: &World) -> BTreeMap<String, Vec<u8>> {
@@ -59,7 +59,7 @@ fn field(line: &[u8], index: usize) -> String {
 }
 
 /// The spans of these requests, in the order in which they come.
-fn span_ids(requests: impl IntoIterator<Item = ExportTraceServiceRequest>) -> SpanIds {
+pub fn span_ids(requests: impl IntoIterator<Item = ExportTraceServiceRequest>) -> SpanIds {
     let resources = requests.into_iter().flat_map(|request| request.resource_spans);
     let spans = resources.flat_map(|it| it.scope_spans).flat_map(|scope| scope.spans);
     let mut traces = SpanIds::new();
