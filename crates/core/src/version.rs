@@ -34,13 +34,15 @@ impl Version {
     pub const V14: Self = Self(14);
     /// The first that covers only formats.
     pub const V15: Self = Self(15);
+    /// The first that rises only once no older process is left that may still run.
+    pub const V16: Self = Self(16);
 
     /// The oldest that this release reads.
     pub const OLDEST: Self = Self::V10;
     /// The oldest that a store can have while a receiver of this release writes to its log.
     pub const OLDEST_RECEIVING: Self = Self::V12;
     /// The newest that it knows, and that of a new store.
-    pub const NEWEST: Self = Self::V15;
+    pub const NEWEST: Self = Self::V16;
 }
 
 /// The version of an object that names none.

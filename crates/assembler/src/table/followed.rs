@@ -56,9 +56,9 @@ impl Followed {
         self.traces
     }
 
-    /// Those that `checkpoint` has. The outlines of another version may mean something else, and are dropped.
+    /// Those that `checkpoint` has. Outlines from before version 15 mean something else, and are dropped.
     pub fn of(checkpoint: &TableCheckpoint) -> Self {
-        let is_current = checkpoint.version == Version::NEWEST;
+        let is_current = checkpoint.version >= Version::V15;
         postcard::from_bytes(&checkpoint.followed).ok().filter(|_| is_current).unwrap_or_default()
     }
 

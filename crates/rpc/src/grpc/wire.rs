@@ -11,7 +11,7 @@ mod generated {
 }
 
 /// It changes with each [`Version`](etg_core::Version), as nodes that have different rules must not work on one part.
-pub const PROTOCOL: u64 = 16;
+pub const PROTOCOL: u64 = 17;
 pub const PROTOCOL_HEADER: &str = "etg-protocol";
 pub const STORE_HEADER: &str = "etg-store";
 pub const ZONE_HEADER: &str = "etg-zone";
