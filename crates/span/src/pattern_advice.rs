@@ -11,7 +11,7 @@ use regex::{Captures, Regex};
 use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 
 use crate::attribute::escape_braces;
-use crate::rule_advice::{is_phrase, item_pattern, nodes, numbers, parsed, range};
+use crate::rule_advice::{is_like_sql, is_phrase, item_pattern, nodes, numbers, parsed, range};
 
 /// A range of a pattern, and the text to put in its place.
 type Edit = (Range<usize>, String);
@@ -28,6 +28,24 @@ pub fn with_values_corrected(pattern: &str) -> String {
         }
     }
     pattern
+}
+
+/// Translates a pattern that is written as in another language: JavaScript's `/Timeout/i`, or SQL's `%Timeout%`. If the attribute
+/// `is_path`, slashes are part of its value.
+pub fn translated(pattern: &str, is_path: bool) -> String {
+    static LITERAL: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^/(\^?)((?:[^/\\]|\\.)+?)(\$?)/(g?i?m?|ig)$").expect("it is valid")
+    });
+    if let Some(literal) = LITERAL.captures(pattern).filter(|_| !is_path) {
+        let (_, [start, body, end, flags]) = literal.extract();
+        let flags = if flags.contains('i') { "(?i)" } else { "" };
+        // There a pattern is searched for, and here it must match the whole value.
+        let [before, after] = [start, end].map(|it| if it.is_empty() { ".*" } else { "" });
+        return format!("{flags}{before}({body}){after}");
+    }
+    let (compiled, alternatives) = alternatives(pattern);
+    let is_sql = alternatives.into_iter().any(|it| is_like_sql(&compiled[it]));
+    if is_sql { pattern.replace('%', ".*") } else { pattern.into() }
 }
 
 /// Corrects lists within brackets, and anchors that are written as for a search.

@@ -12,7 +12,9 @@ use serde_with::{DeserializeFromStr, SerializeDisplay};
 
 use crate::Format;
 use crate::attribute::{Attribute, AttributeTest, ValueTest, escape_braces, parse_i64};
-use crate::pattern_advice::{each_alternative, with_syntax_corrected, with_values_corrected};
+use crate::pattern_advice::{
+    each_alternative, translated, with_syntax_corrected, with_values_corrected,
+};
 use crate::rule_advice::{has_open_range, pattern_for, status_class, unquoted};
 use crate::rule_statuses::Statuses;
 use crate::rule_test::RuleTest;
@@ -29,6 +31,8 @@ const OTLP_FIELDS: [&str; 7] = [
     "otel.status_code",
     "otel.scope.name",
 ];
+/// The key of an attribute whose value is a path has one of these.
+const PATH_WORDS: [&str; 6] = ["url", "uri", "path", "route", "target", "endpoint"];
 /// How the keys of a resource's attributes begin.
 const RESOURCE_KEYS: [&str; 11] = [
     "service.namespace",
@@ -236,7 +240,9 @@ impl Rule {
             let is_rpc_status = Key::of(self.name().as_bytes()) == Some(Key::RpcStatus);
             let meant = match operator {
                 "=" | "!=" => pattern_for(value, is_rpc_status),
-                "=~" | "!~" => Some(value.into()),
+                "=~" | "!~" => {
+                    Some(translated(value, PATH_WORDS.iter().any(|it| key.contains(it))))
+                }
                 _ => None,
             };
             let meant = meant.as_deref().map(with_values_corrected);
@@ -543,6 +549,11 @@ mod tests {
             ("a=~(Read | Write)Timeout", &["ReadTimeout", "WriteTimeout"], "Timeout"),
             ("a=~^Timeout|Error$", &["TimeoutKind", "IOError"], "Other"),
             ("a=~Pool$Closed", &["Pool$Closed"], "Pool"),
+            ("a=~/Timeout/i", &["Timeout", "a timeout came"], "time"),
+            ("a=~/Timeout|Reset/", &["ReadTimeout", "Reset"], "timeout"),
+            ("a=~/^Timeout$/gi", &["TIMEOUT"], "ReadTimeout"),
+            ("a=~%Timeout%", &["Timeout", "ReadTimeoutError"], "Time"),
+            ("a=~Timeout%|%Reset", &["TimeoutError", "PeerReset"], "ReadTimeout"),
             ("rpc.grpc.status_code=~[1-16]", &["1", "14", "UNAVAILABLE"], "0"),
             ("rpc.grpc.status_code=~[4,13,14]", &["4", "13", "14"], "3"),
         ]);
@@ -561,8 +572,13 @@ mod tests {
             "(ab|cd)e",
             "0+1",
             "x{2,3}",
+            "/region/us",
+            "100%",
         ] {
             assert_eq!(refusal(&format!("a=~{pattern}")), None, "{pattern}");
+        }
+        for text in ["http.route=~/api/.+/", "url.path=~/v./i", r#"a=~"/Timeout/i""#] {
+            assert_eq!(refusal(text), None, "{text}");
         }
     }
 
