@@ -25,7 +25,10 @@ exporters:
       sizer: bytes
       queue_size: 268435456
       # A bucket takes about 0.3 s for each request, and only ten are in flight. Without batches, the queue would only grow.
-      batch: {sizer: items, min_size: 8192, max_size: 16384, flush_timeout: 200ms}
+      # A backlog fills all ten to min_size, and they must then cross the link within the timeout, or none ever arrives. This size
+      # takes at most 15 Mbit/s, and usually 3, and carries about 17 MB/s to a bucket. On a faster link you may raise it to match.
+      # max_size fits the smallest receiver. Do not lower it: a Collector drops any span that is larger.
+      batch: {sizer: bytes, min_size: 524288, max_size: 15728640, flush_timeout: 200ms}
 
   otlp_grpc/etg:
     # With the chart, that name is dns:///RELEASE-receiver-pods:4317.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
-use crate::{Process, wait_for};
+use crate::{Process, Signal, wait_for};
 
 /// Becomes the program, and leaves a watcher that kills it once our end of the pipe closes.
 const WATCHED: &str = r#"exec 3<&0; (read -r _ <&3; kill -9 $$) & exec "$@" </dev/null 3<&-"#;
@@ -40,6 +40,11 @@ impl Daemon {
     /// Its process ID.
     pub fn pid(&self) -> u32 {
         self.process.pid()
+    }
+
+    /// Sends it a `signal`.
+    pub fn signal(&self, signal: Signal) {
+        self.process.signal(signal);
     }
 
     /// Stops it for `length`, during which this call blocks, and then lets it continue.

@@ -9,11 +9,13 @@ use std::time::Duration;
 use etg_harness::{
     Daemon, Signal, free_address, free_port, start_haproxy, start_nginx, start_otelcol,
 };
+use etg_otlp::ExportTraceServiceRequest;
+use prost::Message;
 
 use crate::harness::{Node, Process, World, http_get, wait_for};
 use crate::receiver::TLS_FLAGS;
 use crate::receiver_faults::{acknowledged, start};
-use crate::up_receiving::{agent, assert_exactly_once, deliver, request};
+use crate::up_receiving::{agent, assert_exactly_once, deliver, request, up};
 
 const COLLECTOR: &str = include_str!("../../../../deploy/senders/collector.yaml");
 const HAPROXY: &str = include_str!("../../../../deploy/senders/haproxy.cfg");
@@ -80,6 +82,19 @@ fn haproxy_leaves_it_to_a_receiver_that_drains_to_close_its_connections() {
     acknowledged(&mut socket, &request(0, 2));
 }
 
+/// After a reload the old process checks no receiver, so a connection that it kept would never leave a lost one.
+#[test]
+fn haproxy_closes_the_connections_of_the_process_that_a_reload_has_replaced() {
+    let world = World::new(0);
+    let (_up, receivers) = two_receivers(&world, "--failover 10s");
+    let (haproxy, address) = haproxy(&world, HAPROXY, &receivers);
+    let mut socket = connection_to(&receivers[0], &address);
+    haproxy.signal(Signal::USR1);
+    receivers[0].signal(Signal::STOP);
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    assert_eq!(socket.read(&mut [0]).unwrap(), 0, "the connection stays open");
+}
+
 #[test]
 fn nginx_fails_no_request_while_one_receiver_hangs() {
     let world = World::new(0);
@@ -100,6 +115,35 @@ fn a_collector_leaves_a_receiver_that_hangs_by_itself_over_either_protocol() {
     assert_collectors_leave_a_receiver_that_hangs(&World::new(0), "", COLLECTOR);
 }
 
+/// `request` with each of its spans grown by so many `bytes`.
+fn padded(request: &[u8], bytes: usize) -> Vec<u8> {
+    let mut request = ExportTraceServiceRequest::decode(request).unwrap();
+    for span in &mut request.resource_spans[0].scope_spans[0].spans {
+        span.trace_state = "x".repeat(bytes);
+    }
+    request.encode_to_vec()
+}
+
+/// Only a backlog fills a Collector's batches, and it drops a batch that is refused as too large.
+#[test]
+fn a_collectors_backlog_fits_the_smallest_receiver() {
+    const BATCHES: u64 = 24;
+    let (world, target) = (World::new(0), free_address().unwrap());
+    let collectors = collectors(&world, COLLECTOR, &target);
+    let send =
+        |(_, address): &(Daemon, String), request: &[u8]| deliver(&agent(), address, request);
+    // Each of these is flushed by itself, and takes one of the ten places for requests in flight.
+    for _ in 0..12 {
+        collectors.iter().for_each(|it| send(it, &request(BATCHES, 1)));
+        std::thread::sleep(Duration::from_millis(250));
+    }
+    for (batch, collector) in (0..BATCHES).zip(collectors.iter().cycle()) {
+        send(collector, &[request(batch, 1), padded(&request(batch, 2), 40_000)].concat());
+    }
+    let mut up = up(&world, &format!("--listen-otlp {target} --memory 64MiB"));
+    assert_exactly_once(&world, &mut up, BATCHES);
+}
+
 /// TLS lets the HTTP exporter choose HTTP/2, in which a timeout would close no connection.
 #[test]
 fn a_collector_leaves_a_receiver_that_hangs_with_tls_too() {
@@ -113,21 +157,26 @@ fn a_collector_leaves_a_receiver_that_hangs_with_tls_too() {
     assert_collectors_leave_a_receiver_that_hangs(&world, TLS_FLAGS, &config);
 }
 
+/// Starts a Collector on `config` for each protocol, which sends to `target`. Returns them with the addresses at which they take requests.
+fn collectors(world: &World, config: &str, target: &str) -> [(Daemon, String); 2] {
+    ["otlp_http", "otlp_grpc"].map(|exporter| {
+        let address = free_address().unwrap();
+        let config = config
+            .replace("127.0.0.1:4317", &free_address().unwrap())
+            .replace("127.0.0.1:4318", &address)
+            .replace("etg.internal:4317", target)
+            .replace("[otlp_http/etg]", &format!("[{exporter}/etg]"))
+            .replace("\nservice:", "\nservice:\n  telemetry: {metrics: {level: none}}");
+        (start_otelcol(&config, &world.path("logs").join(exporter)).unwrap(), address)
+    })
+}
+
 /// The balancer closes no connection here, as a Kubernetes Service does not.
 fn assert_collectors_leave_a_receiver_that_hangs(world: &World, flags: &str, config: &str) {
     let (mut up, receivers) = two_receivers(world, flags);
     let passive = HAPROXY.replace("on-marked-down shutdown-sessions", "");
     let (_haproxy, balancer) = haproxy(world, &passive, &receivers);
-    let collectors = ["otlp_http", "otlp_grpc"].map(|exporter| {
-        let address = free_address().unwrap();
-        let config = config
-            .replace("127.0.0.1:4317", &free_address().unwrap())
-            .replace("127.0.0.1:4318", &address)
-            .replace("etg.internal:4317", &balancer)
-            .replace("[otlp_http/etg]", &format!("[{exporter}/etg]"))
-            .replace("\nservice:", "\nservice:\n  telemetry: {metrics: {level: none}}");
-        (start_otelcol(&config, &world.path("logs").join(exporter)).unwrap(), address)
-    });
+    let collectors = collectors(world, config, &balancer);
     let send = |number| {
         for (batch, (_, address)) in (0..).zip(&collectors) {
             deliver(&agent(), address, &request(batch, number));
