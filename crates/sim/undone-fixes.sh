@@ -207,7 +207,7 @@ plant 21-port-closes-at-once after_sigterm_a_receiver_is_not_ready \
 
 file=index/src/record_index.rs
 plant 15-expanding-record-is-skipped a_record_that_expands_greatly \
-    'indexer.request.expansion.check_usual()' 'indexer.request.expansion.check_request(0)'
+    'indexer.request.expansion.check_usual()' 'indexer.request.expansion.check_request(0).and_then(|it| it.map_or(Ok(()), |_| Err(Malformed::RecordExpandsTooMuch)))'
 
 file=log/src/writer.rs
 file=log/src/floors.rs plant 16-sealed-log-takes-requests all_that_is_acknowledged_while \

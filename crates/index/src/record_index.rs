@@ -50,7 +50,7 @@ impl RecordIndex {
     ) -> Result<(Self, RequestOutline), Malformed> {
         let (index, RequestFacts { expansion, has_bad_ids, resources, ends }) =
             Self::with_expansion(Format::OtlpProto, record, rules, secret)?;
-        expansion.check_request(record.len())?;
+        let spans_per_record = expansion.check_request(record.len())?;
         let (ended_millis, width_millis) = ends.newest_and_width_millis();
         let outline = RequestOutline {
             spans: index.counts(),
@@ -59,6 +59,7 @@ impl RecordIndex {
             resources,
             ended_millis,
             width_millis,
+            spans_per_record,
         };
         Ok((index, outline))
     }

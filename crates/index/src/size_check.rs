@@ -35,6 +35,11 @@ const USUAL_RUNS_MAX: u64 = 2;
 /// Each further run counts as this much besides its own size, because it is copied by itself. Millions of
 /// runs of two bytes would otherwise keep a collector busy for many seconds.
 const UNUSUAL_RUN_BYTES: u64 = 1 << 10;
+/// A request that expands too much for one record is split, if it expands to no more than this, and no span has a larger
+/// context than [`SPLIT_CONTEXT_BYTES_MAX`]. Each piece repeats its contexts, which adds little within those two limits.
+const SPLIT_EXPANDED_BYTES_MAX: u64 = 2 << 30;
+/// Linux allows one argument of a command, such as a Java class path, half of this.
+const SPLIT_CONTEXT_BYTES_MAX: u64 = 256 << 10;
 /// No more of a resource is copied to hash it. If the sender of a larger one is stuck, its traces are marked but do not wait.
 const RESOURCE_BYTES_MAX: usize = 1 << 20;
 
@@ -47,6 +52,8 @@ pub(super) struct Expansion {
     bytes: u64,
     /// The part of that which is due to unusual runs.
     scattered_bytes: u64,
+    /// For each level, the most that one message has of other fields.
+    widest_bytes: [u64; 3],
     /// One for each level.
     open: [OpenMessage; 3],
 }
@@ -67,14 +74,18 @@ impl Expansion {
         if is_usual { Ok(()) } else { Err(Malformed::RecordIsScattered) }
     }
 
-    /// Fails if a receiver must refuse the record. One that is in a stream already is never skipped for this.
-    /// A request that is split into records may expand as much for each record's worth of its `request_bytes`.
-    pub fn check_request(&self, request_bytes: usize) -> Result<(), Malformed> {
+    /// Returns [`RequestOutline::spans_per_record`], or fails if a receiver must refuse the request. A record that is in a stream
+    /// already is never skipped for this. Whatever its contexts, a request may expand as much as its `request_bytes` would as records.
+    pub fn check_request(&self, request_bytes: usize) -> Result<Option<usize>, Malformed> {
         let records = request_bytes.div_ceil(otlp::RECORD_BYTES_MAX).max(1) as u64;
-        if self.bytes > records * EXPANDED_BYTES_MAX {
-            Err(Malformed::RecordExpandsTooMuch)
+        let context_bytes: u64 = self.widest_bytes.iter().sum();
+        if self.bytes <= records * EXPANDED_BYTES_MAX {
+            Ok(None)
+        } else if self.bytes <= SPLIT_EXPANDED_BYTES_MAX && context_bytes <= SPLIT_CONTEXT_BYTES_MAX
+        {
+            Ok(Some((EXPANDED_BYTES_MAX / context_bytes.max(1)) as usize))
         } else {
-            Ok(())
+            Err(Malformed::RecordExpandsTooMuch)
         }
     }
 }
@@ -99,6 +110,8 @@ impl Visitor for Expansion {
         let unusual_runs = message.field_runs.saturating_sub(USUAL_RUNS_MAX);
         let scattered_bytes = message.spans * unusual_runs * UNUSUAL_RUN_BYTES;
         self.scattered_bytes += scattered_bytes;
+        let widest_bytes = &mut self.widest_bytes[level as usize];
+        *widest_bytes = message.field_bytes.max(*widest_bytes);
         self.bytes += message.spans * message.field_bytes + scattered_bytes;
     }
 }
@@ -236,6 +249,8 @@ pub struct RequestOutline {
     pub ended_millis: Option<u64>,
     /// By how much its oldest span ended before that.
     pub width_millis: u64,
+    /// If it expands too much to be stored as it is: how many of its spans one record has room for.
+    pub spans_per_record: Option<usize>,
 }
 
 impl RequestOutline {
@@ -247,7 +262,7 @@ impl RequestOutline {
     fn in_format(format: Format, request: &[u8], rules: Option<&Rules>) -> Result<Self, Malformed> {
         let Sizes { spans, invalid_spans, errors, has_bad_ids, ends, expansion, resources, .. } =
             Sizes::of(format, request, rules, rules.map(|_| Resources::default()))?;
-        expansion.check_request(request.len())?;
+        let spans_per_record = expansion.check_request(request.len())?;
         let (ended_millis, width_millis) = ends.newest_and_width_millis();
         Ok(Self {
             spans: SpanCounts { valid: spans, invalid: invalid_spans },
@@ -256,6 +271,7 @@ impl RequestOutline {
             resources: resources.unwrap_or_default().ids,
             ended_millis,
             width_millis,
+            spans_per_record,
         })
     }
 }

@@ -42,8 +42,8 @@ pub enum Refusal {
     #[error("the request has too many spans or links; send at most 100,000 in one request")]
     TooManySpans,
     #[error(
-        "the request would take over {} MiB once each span has its own copy of its resource and scope; \
-         send smaller batches, or shorten the resource's largest attributes, such as \
+        "the request would take over {} MiB once each span has its own copy of its resource and scope, \
+         and those are too large to split it; send smaller batches, or shorten the resource's largest attributes, such as \
          process.command_args",
         EXPANDED_BYTES_MAX >> 20
     )]

@@ -1,4 +1,4 @@
-//! Splits a request into several records, if it is larger than a record may be or has very many failing spans.
+//! Splits a request into several records, if it is larger than a record may be, expands to more, or has very many failing spans.
 //!
 //! A record is indexed, listed in a plan and taken into the table of traces as a whole. One with 300,000 failing traces
 //! makes a plan of 7 MB, and more rows at once than a small assembler can hold, so that each is moved to a file and back many
@@ -21,13 +21,20 @@ const PIECE_BYTES: usize = 4 << 20;
 /// Takes the parts of one piece.
 type Emit<'a, E> = &'a mut dyn FnMut(&[&[u8]]) -> Result<(), E>;
 
-/// Passes the pieces of a valid `request` to `emit`, in order.
-pub fn split<E>(request: &[u8], emit: Emit<E>) -> Result<(), E> {
-    split_message(request, &Level::ALL, emit)
+/// Passes the pieces of a valid `request` to `emit`, in order. Each has fewer spans than `spans_max`, if that is given.
+pub fn split<E>(request: &[u8], spans_max: Option<usize>, emit: Emit<E>) -> Result<(), E> {
+    // A piece that is almost full can take another message of the full size. The rest is room for the spans' own bytes.
+    let piece_spans = spans_max.map_or(PIECE_SPANS, |it| (it / 3).clamp(1, PIECE_SPANS));
+    split_message(request, &Level::ALL, piece_spans, emit)
 }
 
 /// `levels` are that of `message` and those within it.
-fn split_message<E>(message: &[u8], levels: &[Level], emit: Emit<E>) -> Result<(), E> {
+fn split_message<E>(
+    message: &[u8],
+    levels: &[Level],
+    piece_spans: usize,
+    emit: Emit<E>,
+) -> Result<(), E> {
     let (level, inner) = (levels[0], &levels[1..]);
     let others = fields(message, level).filter(|(_, child)| child.is_none());
     let others = Vec::from_iter(others.flat_map(|(field, _)| field).copied());
@@ -35,13 +42,13 @@ fn split_message<E>(message: &[u8], levels: &[Level], emit: Emit<E>) -> Result<(
     for (field, child) in fields(message, level) {
         let Some(child) = child else { continue };
         let count = count_spans(child, inner);
-        let is_cut = count > PIECE_SPANS || field.len() > PIECE_BYTES && !inner.is_empty();
-        if spans > 0 && (is_cut || spans >= PIECE_SPANS || bytes + field.len() > PIECE_BYTES) {
+        let is_cut = count > piece_spans || field.len() > PIECE_BYTES && !inner.is_empty();
+        if spans > 0 && (is_cut || spans >= piece_spans || bytes + field.len() > PIECE_BYTES) {
             (spans, bytes) = (0, 0);
             emit(&std::mem::replace(&mut parts, vec![&others[..]]))?;
         }
         if is_cut {
-            split_message(child, inner, &mut |piece| {
+            split_message(child, inner, piece_spans, &mut |piece| {
                 let (bytes, mut header) = (piece.iter().map(|it| it.len()).sum(), Vec::new());
                 put_header(level.children_number(), bytes, &mut header);
                 emit(&[&[&others[..], &header], piece].concat())
@@ -120,7 +127,7 @@ mod tests {
             pieces.push(entries(&parts.concat()));
             Ok::<_, ()>(())
         };
-        split(&request, &mut take).unwrap();
+        split(&request, None, &mut take).unwrap();
         assert!(pieces.iter().all(|it| (1..2 * PIECE_SPANS * 16).contains(&it.len())));
         assert!(pieces.concat() == entries(&request));
     }

@@ -40,6 +40,17 @@ fn a_request_that_expands_too_much_is_refused_and_the_largest_usual_batches_are_
     }
 }
 
+/// A Java class path makes a resource of this size, and a Collector's batches are full once it has a backlog.
+#[test]
+fn a_full_batch_under_a_long_command_line_is_accepted() {
+    let world = World::new(0);
+    let receiver = Receiver::start(&world, "");
+    for (count, context_bytes, is_scope) in [(8192, 20_000, false), (16_384, 100_000, true)] {
+        let reply = receiver.post(PROTOBUF, "gzip", batch(count, 100, context_bytes, is_scope));
+        assert_eq!(reply.status(), 200, "{count} spans");
+    }
+}
+
 #[test]
 fn a_resource_that_is_scattered_into_countless_fields_is_refused() {
     let world = World::new(0);
