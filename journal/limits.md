@@ -49,7 +49,6 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | At over 10,000 spans a second, a sender's clock is ahead of those of all nodes and of most senders | Its spans count as [delayed](../docs/guarantees.md#spans-that-arrive-early-or-late) only once they are late by that much more |
 | A hypervisor freezes all machines of `etg` with their clocks | Senders get no time for their retries |
 | Another program deletes the log's newest segments within about half a second, or together with the receivers' reports. In a bucket that time is up to 3.5 s, if their receiver and the leader both die before a plan lists them | The loss may go unreported. If a delayed write lands in that hole, the work can halt until `etg accept-gap --window`, as its message says |
-| A [full log](../crates/store/README.md#a-full-log) stays stopped for the patience and a lookback, and a sender's queue does not reach the receivers meanwhile, as behind a load balancer | It looks like a sender that has given up, so the log drops its spans and goes on. Traces in that queue lose their earlier spans, and are marked. Give the log room in time, or declare a longer `--sender-patience` |
 | A span is delayed beyond the patience and a lookback, and retention has deleted its trace | It looks like a span of a new trace, and is dropped unless it has an error. On a disk that stays full that happens sooner, with a warning |
 | A Kafka producer uses only brokers that joined after all others lost the controller | It is not waited for, unless `--streams` lists them |
 | A span line runs into the next, as its writer died within it or ended it with a carriage return alone | Both are one valid line, since tags may hold any byte. The second line's error is lost, or goes to the first line's trace. The status warns and the traces nearby are marked, unless the line was torn within its trace ID. Have each writer begin with a newline |

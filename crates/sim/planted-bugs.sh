@@ -818,8 +818,8 @@ plant backlog-is-charged-to-the-lookback 'overdraws_a_small_budget stops_a_log_o
 file=planner/src/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
     'self.shared.written_off_until.is_none()' 'false'
-plant pin-never-expires once_no_retry_can_need_it 'self.full_beyond_patience_millis(outages) >= Some(needed_millis)' 'false'
-plant pin-expires-early for_as_long_as_a_retry_can_need_it 'outages.patience_millis()' 'outages.patience_millis() / 2'
+plant pin-expires drops_nothing_until_an_operator_acts \
+    'return self.shared.written_off_until.is_none();' 'return self.shared.written_off_until.is_none() && self.shared.interruption.is_none_or(|it| it.seen_millis < 300_000);'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.shared.interruption.take_if(|it| it.left.time < time).is_some()' 'false'
 

@@ -1,6 +1,6 @@
 # D7. A full log stays stopped when nothing can need it
 
-**Status:** fixed. [105](105-calm-traffic-stops-a-small-log.md) and [902](902-backlog-after-a-full-disk.md) have what remains.
+**Status:** taken back by [KA1](ka1-stopped-log-drops-spans.md), as the fix below lost acknowledged spans. [105](105-calm-traffic-stops-a-small-log.md) and [902](902-backlog-after-a-full-disk.md) have what remains.
 
 **How it showed.** In a review of the engine, a burst filled the log, and its sender gave up. Long after the declared patience and the lookback, every request was still refused.
 

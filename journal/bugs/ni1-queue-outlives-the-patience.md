@@ -1,6 +1,6 @@
 # NI1. A Collector's queue outlives the pin of a full log
 
-**Status:** fixed, where the queue's requests reach a receiver
+**Status:** fixed. [KA1](ka1-stopped-log-drops-spans.md) has replaced the fix below
 
 **Found by** an independent check of the fix of [D7](d7-full-log-outlasts-the-patience.md).
 

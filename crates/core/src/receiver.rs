@@ -81,10 +81,9 @@ pub struct ReceiverReport {
     /// In a drain, how long ago a sender last connected, which shows that its balancer still had this receiver. It is 0 if none has lately.
     #[serde(default)]
     pub connected_ago_millis: u64,
-    /// While the log is full, how long ago the spans ended of the oldest request that it has refused in the last
-    /// [`Self::RETRIED_WITHIN_MILLIS`]. It is 0 if there is none.
+    /// Means nothing. It keeps the next field in its place.
     #[serde(default)]
-    pub refused_age_millis: u64,
+    pub reserved: u64,
     /// Whether it drains only because it is much slower than the others. It does not stop, and will be ready again.
     #[serde(default)]
     pub is_aside: bool,
@@ -166,9 +165,6 @@ pub enum ReceiverState {
 }
 
 impl ReceiverReport {
-    /// A sender that still has a refused request tries it again within this time.
-    pub const RETRIED_WITHIN_MILLIS: u64 = 60_000;
-
     /// A receiver that makes no report for this long has had a fault. A shorter pause is only a stall,
     /// since no sender gives up on a request so soon.
     pub const SILENCE_MILLIS_MAX: u64 = 2_500;

@@ -148,10 +148,8 @@ fn name(report: &ReceiverReport) -> String {
         ip_high,
         ip_low,
     ];
-    // A name has room for only one of the three. Without the second, traces at worst wait longer. The third is set only while the log
-    // is full, when the others do not count.
+    // A name has room for only one of the two. Without the second, traces at worst wait longer.
     let rare = match (report.queued_millis, report.connected_ago_millis) {
-        _ if report.refused_age_millis > 0 => vec![0, 0, report.refused_age_millis],
         (0, 0) => vec![],
         (0, connected_ago) => vec![0, connected_ago],
         (queued, _) => vec![queued],
@@ -235,13 +233,10 @@ fn parse(name: &str) -> Option<ReceiverReport> {
         is_answer: false,
         queued_millis: number().unwrap_or(0),
         connected_ago_millis: 0,
-        refused_age_millis: 0,
+        reserved: 0,
     };
     let connected_ago_millis = number().filter(|_| report.queued_millis == 0).unwrap_or(0);
-    let is_third = report.state == ReceiverState::LogFull
-        && (report.queued_millis, connected_ago_millis) == (0, 0);
-    let refused_age_millis = number().filter(|_| is_third).unwrap_or(0);
-    Some(ReceiverReport { connected_ago_millis, refused_age_millis, ..report })
+    Some(ReceiverReport { connected_ago_millis, ..report })
 }
 
 #[cfg(test)]
@@ -266,10 +261,6 @@ mod tests {
         assert!(name(&queued).len() < 240, "{}", name(&queued));
         let draining = ReceiverReport { connected_ago_millis: 1_250, ..new };
         assert_eq!(parse(&name(&draining)), Some(draining));
-        let full = ReceiverReport { state: ReceiverState::LogFull, ..new };
-        let full = ReceiverReport { refused_age_millis: 1_800_000_000_000, ..full };
-        assert_eq!(parse(&name(&full)), Some(full));
-        assert!(name(&full).len() < 240, "{}", name(&full));
         for address in ["10.1.2.3:8888", "[fd00:ffff::ffff:1:2:3]:65535"] {
             let asked = ReceiverReport { answers_at: address.parse().ok(), ..new };
             assert_eq!(parse(&name(&asked)), Some(asked));

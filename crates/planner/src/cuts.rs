@@ -124,8 +124,6 @@ pub struct Found<'a> {
 pub struct Schedule {
     pub interval: Duration,
     pub reach_millis: Option<u64>,
-    /// The lookback or the hold, whichever is longer. No span is added to spans that had entered longer before it was due.
-    pub lookback_millis: u64,
     /// When the next held trace falls due.
     pub held_due: Option<LogicalTime>,
     /// Whether the producers may be OpenTelemetry Collectors, which back off for long after a request has timed out.
@@ -384,8 +382,6 @@ impl Cuts {
         let elapsed_millis = (now - std::mem::replace(&mut self.answered, now)).as_millis() as u64;
         let reach_millis = schedule.reach_millis.unwrap_or(0);
         let (answered, patience_millis) = (self.time, schedule.senders.patience_millis);
-        let needed_millis = schedule.lookback_millis + reach_millis;
-        self.receivers.expire_pin(needed_millis, &self.outages, &mut self.faults);
         let times = CutTimes {
             previous,
             requested,
@@ -517,7 +513,6 @@ mod tests {
             let schedule = Schedule {
                 interval: Duration::ZERO,
                 reach_millis: None,
-                lookback_millis: 0,
                 held_due: None,
                 is_otlp: false,
                 senders: SenderModel::default(),
@@ -540,7 +535,6 @@ mod tests {
         let schedule = Schedule {
             interval,
             reach_millis: Some(5_000),
-            lookback_millis: 0,
             held_due: None,
             is_otlp: false,
             senders: SenderModel::default(),

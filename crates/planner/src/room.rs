@@ -13,9 +13,8 @@
 //!    therefore takes nothing from the lookback, and an outage *pins* the log until its senders have caught up.
 //! 2. **A full log is such an outage.** Its blocks are still pulled, and what lies beyond the budget is dropped. That room
 //!    takes the retries. If they fill it, the log *stops*: nothing is dropped or released, and the clock stands still.
-//! 3. **Only an operator gives a pin up that a request can still need**, by accepting a gap. That holds for a given size and for
-//!    a disk alike. Once the log has been stopped for the senders' patience, a lookback and a reach, the pin expires,
-//!    unless receivers are still refusing requests that are old enough to need it.
+//! 3. **Only an operator gives a pin up**, by accepting a gap. That holds for a given size and for a disk alike, and however long
+//!    the stop lasts. A sender's queue can outlast any patience, and behind a load balancer no receiver sees it.
 //! 4. **Neither the free space at one moment nor one receiver's report lowers the budget.** It falls only once all running
 //!    receivers have allowed less for a minute without a refusal, or when an operator gives a pin up.
 //! 5. **Calm traffic fills only a log that cannot hold a reach and about 3 s of it.** No block can go before it is owned,
@@ -28,7 +27,6 @@
 
 use std::time::Duration;
 
-use etg_core::Plan;
 use etg_stream::{LogicalTime, Position};
 
 use super::history::History;
@@ -86,7 +84,7 @@ impl LogProgress {
             format!(
                 "The log of requests is full, and the requests that it refuses may need all that it holds.{outlook} To \
                  give it more room, {remedy}, and every trace comes out whole. Or run `etg accept-gap`, which gives \
-                 up the oldest spans."
+                 up the oldest spans. Until then it drops nothing and takes nothing."
             )
         })
     }
@@ -95,13 +93,6 @@ impl LogProgress {
     pub fn is_tight(&self) -> bool {
         self.headroom.is_some_and(|it| it < TIGHT_HEADROOM)
     }
-}
-
-/// For how many 32nds of the senders' patience the log had been full when `plan` was made. A plan records each, so that a change
-/// of leader puts off the pin's expiry by no more than one.
-pub(super) fn age_of_pin(plan: &Plan) -> Option<u64> {
-    let stop = plan.receivers.interruption.filter(|_| plan.receivers.is_log_pinned())?;
-    stop.seen_millis.checked_div(plan.settings.senders.patience_millis / 32)
 }
 
 impl Planner {

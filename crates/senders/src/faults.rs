@@ -327,20 +327,6 @@ impl Faults {
         self.earlier.record_loss(loss);
     }
 
-    /// Ends the break that is under way `now`, and the wait for what it has refused. Returns when it has ended.
-    pub fn expire_break(&mut self, mut now: Moment) -> LogicalTime {
-        let open = self.recent.iter_mut().rev().find_map(|it| match &mut it.cause {
-            Cause::Break(open @ Break { back: None, .. }) => Some((it.during.end, open)),
-            _ => None,
-        });
-        if let Some((last_seen, open)) = open {
-            now.time = now.time.max(last_seen);
-            open.back = Some(now);
-        }
-        self.record(now.time..now.time, Cause::WriteOff(now.at_millis));
-        now.time
-    }
-
     /// When the newest write-off began.
     pub fn written_off_at(&self) -> Option<LogicalTime> {
         let last = self.recent.iter().rfind(|it| matches!(it.cause, Cause::WriteOff(_)));

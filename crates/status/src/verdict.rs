@@ -400,7 +400,7 @@ mod tests {
             is_answer: false,
             queued_millis: 0,
             connected_ago_millis: 0,
-            refused_age_millis: 0,
+            reserved: 0,
             is_aside: false,
             claim: None,
         };

@@ -2,7 +2,7 @@
 
 use etg_core::{Backlog, LogRoom, ReceiverHealth, ReceiverReport, ReceiverState};
 use etg_senders::{Backoff, Cause, Faults, Outages};
-use etg_stream::{LogicalTime, Moment};
+use etg_stream::LogicalTime;
 
 use super::Receivers;
 use super::process::{CutTimes, Process};
@@ -150,43 +150,6 @@ impl Receivers {
             self.shared.budgets.clear();
             self.note_budget();
         }
-    }
-
-    /// While the log has been full for longer than senders keep trying: by how much.
-    pub(super) fn full_beyond_patience_millis(&self, outages: &Outages) -> Option<u64> {
-        let stop = self.shared.interruption.filter(|_| self.is_log_pinned())?;
-        stop.seen_millis.checked_sub(outages.patience_millis())
-    }
-
-    /// Ends the pin of a stopped log once no request is left that can need it, and begins another for those that are left.
-    ///
-    /// A request can need what entered up to `needed_millis` before it was due, and is retried for at most the senders' patience.
-    /// When the log has taken nothing for both those times together, all that it has can go. The clock runs during the second,
-    /// so those blocks leave the lookback as they would in calm traffic.
-    ///
-    /// A sender's queue can outlast its patience. So the pin also stays, with the clock stopped again, while receivers refuse
-    /// requests that are old enough to need the log.
-    pub fn expire_pin(&mut self, needed_millis: u64, outages: &Outages, faults: &mut Faults) {
-        let is_expired = self.full_beyond_patience_millis(outages) >= Some(needed_millis)
-            && self.full_since().is_some_and(|since| self.confirmed.since(since) >= needed_millis);
-        self.is_pinned_for_queue = is_expired && self.may_refuse_old_requests(needed_millis);
-        let is_expired = is_expired && !self.is_pinned_for_queue;
-        if let Some(stop) = self.shared.interruption.as_mut().filter(|_| is_expired) {
-            let now = Moment { time: self.now, at_millis: stop.left.at_millis + stop.seen_millis };
-            let time = faults.expire_break(now).plus(1);
-            (stop.left, stop.seen_millis) = (Moment { time, ..now }, 0);
-        }
-    }
-
-    /// Whether a sender may still be trying a request that was due within `needed_millis` after the log stopped, or earlier. A
-    /// receiver that has only just started cannot tell yet, nor can a planner that has not heard of all.
-    fn may_refuse_old_requests(&self, needed_millis: u64) -> bool {
-        let stopped_millis = self.shared.interruption.map_or(0, |it| it.seen_millis);
-        let may_refuse = |it: ReceiverReport| {
-            it.uptime_millis < ReceiverReport::RETRIED_WITHIN_MILLIS
-                || stopped_millis <= it.refused_age_millis.saturating_add(needed_millis)
-        };
-        self.running().any(|it| it.report.is_none_or(may_refuse))
     }
 
     /// While the log is pinned: when it was last found full.

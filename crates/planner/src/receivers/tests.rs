@@ -73,7 +73,7 @@ impl Rig {
             is_answer: false,
             queued_millis: 0,
             connected_ago_millis: 0,
-            refused_age_millis: 0,
+            reserved: 0,
             is_aside: false,
             behind_millis: 0,
             has_grpc_senders: false,

@@ -1,4 +1,5 @@
-"""D7 (bugs 105 and 902). A log that a burst has stopped stays so after every sender has given up, when it keeps nothing that can be needed.
+"""D7 (bugs 105 and 902). A log that a burst has stopped says so and takes nothing, also after every sender has given up. Once
+`etg accept-gap` has run, it takes every request, and traces are prompt again.
 
 `control=1` has no burst.
 """
@@ -19,6 +20,11 @@ for size in [] if option("control", 0) else [50_000, 5_000, 500, 50]:
         pass
 given_up_at = now()
 sleep_until(given_up_at + PATIENCE + LOOKBACK + 70)
+if not option("control", 0):
+    status = up.etg("status")[1]
+    "accept-gap" in status or verdict(True, f"the log has not stayed stopped: {status}")
+    up.etg("accept-gap", "--yes")
+    time.sleep(70)
 began = now()
 time.sleep(10)
 canary.drain(20)
