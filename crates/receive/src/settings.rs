@@ -10,7 +10,8 @@
 //! has just started, or was paused or cut off.
 //!
 //! An outage of the store must not stop the intake of a log that is kept apart. So while the store does not answer, such a log renews the
-//! lease unless the leader has [announced](etg_log::Log::announce_revisions) a newer revision there.
+//! lease, for as long as a leader keeps [announcing](etg_log::Announcements) there that it has no newer revision. With neither the store nor
+//! a leader, the receiver refuses requests.
 
 use std::pin::pin;
 use std::sync::Mutex;

@@ -112,8 +112,9 @@ pub async fn run(args: Args) -> Result<()> {
     };
     receivers_have_it.await;
     if manifest.log.is_some_and(|it| !it.is_with_store) {
-        // A receiver that cannot reach the store learns of the change only from the leader, which gets half a lease to announce it.
-        tokio::time::sleep(receivers_lease * 3 / 2).await;
+        // A receiver that cannot reach the store learns of the change only from the leader, whose last heartbeat counts for one
+        // lease, and can renew another.
+        tokio::time::sleep(receivers_lease * 2).await;
     }
     terminal::print(&outcome)
 }

@@ -93,10 +93,14 @@ async fn a_damaged_segment_stops_no_receiver_of_another_slot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_receiver_finds_the_newest_revision_that_a_leader_has_announced() {
+async fn a_receiver_knows_the_newest_revision_only_while_a_leader_announces_it() {
     let log = Log::new(std::sync::Arc::new(object_store::memory::InMemory::new()));
-    for (adopted, announced) in [(None, 0), (Some(2), 2), (Some(11), 11), (Some(3), 11)] {
+    let announcements = etg_log::Announcements::default();
+    assert_eq!(announcements.newest_revision(&log).await.unwrap(), None);
+    let turns = [(None, None), (Some(0), Some(0)), (Some(11), Some(11)), (Some(3), Some(11))];
+    // In the last turn the leader has died, and so cannot announce a change.
+    for (adopted, announced) in turns.into_iter().chain([(None, None)]) {
         _ = tokio::time::timeout(Duration::from_secs(1), log.announce_revisions(|| adopted)).await;
-        assert_eq!(log.announced_revision().await.unwrap(), announced);
+        assert_eq!(announcements.newest_revision(&log).await.unwrap(), announced);
     }
 }
