@@ -34,14 +34,14 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | While no cluster runs, a file is made and then renamed to something that neither matches nor [looks rotated](../crates/source/README.md#files-that-rotate) | It looks like any other program's file, and is not read |
 | A file gains lines and is then deleted, or truncated without a copy, before any node has seen them | They are gone. The traces nearby are marked if the file was truncated, compressed or still needed |
 | A sender drops spans | They are gone. `etg` can only mark the traces of that time |
-| A sender cannot connect to a healthy receiver | It is not waited for |
-| A sender is cut off before a proxy, or is paused and is no Collector | Its connection looks idle, so traces wait only once it delivers late |
-| Two Collectors share an address and their resources, and one is cut off as their receiver restarts | It looks like [one Collector that now has fewer connections](bugs/fe3-steady-sender-does-not-reconnect.md#collectors-that-share-an-address). Traces do not wait, and have no mark |
+| A sender cannot connect to a healthy receiver | It is not waited for, unless it is a steady [forwarder](../crates/senders/README.md#forwarders) that has just lost its connection |
+| A sender is cut off before a proxy, or is paused and cannot be [pinged](../crates/senders/README.md#forwarders) | Its connection looks idle, so traces wait only once it delivers late |
+| Two forwarders on HTTP/1 share an address and their resources, and one is cut off as their receiver restarts | It looks like [one Collector that now has fewer connections](bugs/fe3-steady-sender-does-not-reconnect.md#collectors-that-share-an-address). Traces do not wait, and have no mark |
 | A sender has a queue, exports of few spans and few requests in flight, and its oldest spans are about as old as usual | It looks like [traffic that has thinned out](waits-without-a-fault.md#a-queue-that-looks-like-thin-traffic). No span is then over 1.5 s later than its SDK's timer can make it |
-| A sender cannot leave its failed receiver, or is still backing off when that is back, while another receiver accepts | It looks like a sender that was lost with that machine. Traces that have no span from it yet and no missing span do not wait for it, and are marked |
+| A sender that is no steady forwarder cannot leave its failed receiver, or is still backing off when that is back, while another receiver accepts | It looks like a sender that was lost with that machine. Traces that have no span from it yet and no missing span do not wait for it, and are marked |
 | A Collector with few requests fails several times at a lost receiver, and outlasts the default wait | Until its retry comes, it looks like one that has moved at once. Its traces can be partial, and are marked. Declare a longer `--failover` |
 | A steady Collector vanishes without closing its connections | It looks like one that is cut off, so [all traces wait once and are marked](../crates/senders/README.md#steady-senders) |
-| A sender's queue keeps its length for a minute, or a sender is new to a receiver and its clock is ahead by as much as its queue is long | It looks like a prompt sender with another clock. Traces do not wait for that part of the queue, and have no mark |
+| A queue keeps its length for a minute, and is not a forwarder's that has grown gradually. Or a sender is new to a receiver and its clock is ahead by as much as its queue is long | It looks like a prompt sender with another clock. Traces do not wait for that part of the queue, and have no mark |
 | Senders start before the store is made | They look like a replay of old spans, so the first traces do not wait for their retries |
 | Strangers flood a receiver with connections | A sender's new connection may not get in, or be closed if it needs over 70 ms to answer. Traces wait as for a refusal, and are marked. They do not wait if it was closed without showing its credentials within 250 ms |
 | A receiver without credentials is short of memory, and breaks off both a paused upload and its retry | That sender's traces can be partial and unmarked. Requiring a token prevents it |

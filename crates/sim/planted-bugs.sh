@@ -1074,8 +1074,8 @@ plant every-sender-is-steady falls_idle_or_was_never_steady \
     'ids.iter().any(|it| self.was_steady(it, time))' 'true'
 suite=etg_receive file=receive/src/progress/mod.rs plant one-late-request-proves-nothing from_its_first_old_request_on \
     'are_all_late || is_last_late' 'are_all_late'
-file=senders/src/model.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
-    'it.is_explained && self.model.leave_failed_receivers()' 'false'
+file=senders/src/awaiting.rs plant lost-machine-marks-for-long lost_with_a_steady_sender \
+    'self.do_senders_leave && !silence.is_overdue' 'false'
 file=planner/src/receivers/mod.rs plant failover-frees-the-log kept_until_some_receiver_is_reached \
     'self.record_unheard(times, faults)' '()'
 file=planner/src/receivers/queues.rs plant queue-holds-pulling-back but_not_their_snapshots \

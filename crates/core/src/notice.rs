@@ -20,7 +20,7 @@ impl ConnectionId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ResourceId(pub u32);
 
-/// A hash of the address of an OpenTelemetry Collector. Unlike its connection, that outlasts a receiver's restart.
+/// A hash of the address of a [forwarder](ForwarderLink). Unlike its connection, that outlasts a receiver's restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct SenderAddress(pub u32);
 
@@ -123,12 +123,70 @@ pub enum SenderFact {
         /// Whether the connection is so new that traces under way may have spans from an earlier one.
         is_new: bool,
     },
-    /// A Collector has delivered a request that begins with this resource. This is repeated every [`Self::COLLECTOR_EVERY_MILLIS`].
+    /// A Collector has delivered a request that begins with this resource. Version 15 has this and the next in place of [`Self::Forwarded`].
     Collector(SenderAddress, ResourceId),
     /// The same for one connection that has been open for that long. This tells apart the Collectors that share an address.
     CollectorConnection(SenderAddress, ConnectionId, ResourceId),
-    /// The Collector has closed such a connection of its own accord, as it does when it exits.
+    /// A forwarder has closed a connection of its own accord, as it does when it exits.
     CollectorClosed(SenderAddress, ConnectionId),
+    /// A forwarder has delivered a request. That is noted every [`Self::COLLECTOR_EVERY_MILLIS`] for its address and for its connection.
+    /// Only stores from version 16 on have this fact and the following ones.
+    Forwarded {
+        /// Where it has come from.
+        link: ForwarderLink,
+        /// The request's first resource.
+        resource: ResourceId,
+        /// The request's age.
+        age_millis: u32,
+        /// Whether it is the first to be noted on that connection.
+        is_first: bool,
+    },
+    /// A forwarder's connection has been silent for so many milliseconds. This stands in for [`Self::Silent`].
+    ForwarderSilent {
+        /// The connection.
+        link: ForwarderLink,
+        /// The first resource in the last request that it has delivered.
+        resource: ResourceId,
+        /// How long ago the silence began.
+        millis: u32,
+    },
+    /// The other end has closed such a connection without an answer. That may have been a balancer.
+    Reset {
+        /// The connection.
+        connection: ConnectionId,
+        /// The length of its silence.
+        millis: u32,
+        /// Whether not even the other end's kernel had answered until then.
+        was_cut_off: bool,
+    },
+    /// The receiver has asked a forwarder to reconnect, or is closing its connection.
+    Dismissed(SenderAddress, ConnectionId),
+    /// A forwarder has given an upload up after so many milliseconds, and will try it again.
+    CutShort(SenderAddress, u32),
+    /// A forwarder's request was refused for good, so its spans are lost.
+    Rejected(SenderAddress),
+    /// The age of some sender's requests has moved as only that of a queue does.
+    Behind {
+        /// The length of that queue.
+        millis: u32,
+        /// The time between its last requests.
+        gap_millis: u32,
+    },
+}
+
+/// A connection of a *forwarder*, which is a sender that calls itself a Collector, or that is no SDK and carries several resources.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwarderLink {
+    /// The address at its other end.
+    pub address: SenderAddress,
+    /// Its ID.
+    pub connection: ConnectionId,
+    /// Its lowest recent resource. The connections of one gateway agree on that.
+    pub lowest: ResourceId,
+    /// Whether it is a Collector's in HTTP/2, which has no other connection to this receiver.
+    pub is_sole: bool,
+    /// Whether that address also checks the receiver's health, as that of a load balancer does.
+    pub is_balancer: bool,
 }
 
 impl SenderFact {
@@ -136,7 +194,7 @@ impl SenderFact {
     pub const STEADY_EVERY_MILLIS: u64 = 30_000;
     /// A sender counts as steady for this long after that was noted, which covers the time in which another receiver gets to know it.
     pub const STEADY_FOR_MILLIS: u64 = Self::STEADY_EVERY_MILLIS + 15_000;
-    /// While a Collector delivers, that is noted this often.
+    /// While a forwarder delivers, that is noted this often.
     pub const COLLECTOR_EVERY_MILLIS: u64 = 2_000;
     /// An SDK that has spans exports every 5 s. A sender that pauses for longer than this is not steady.
     pub const PAUSE_MILLIS_MAX: u64 = 7_500;
@@ -144,6 +202,34 @@ impl SenderFact {
     pub const STEADY_MILLIS_MIN: u64 = 8_000;
     /// An SDK holds a span for up to 5 s. A request that is older than usual by more than this has waited elsewhere.
     pub const LATE_MILLIS_MIN: i64 = 5_500;
+    /// A forwarder that has been away for over 5 s returns with a request of at least this age.
+    pub const HELD_MILLIS_MIN: u32 = 2_500;
+
+    /// What a store of version 15 can be told in place of this.
+    pub fn in_version_15(self) -> Vec<Self> {
+        match self {
+            Self::Forwarded {
+                link: ForwarderLink { address, connection, .. },
+                resource,
+                is_first,
+                ..
+            } => {
+                let lasting = Self::CollectorConnection(address, connection, resource);
+                [Self::Collector(address, resource)]
+                    .into_iter()
+                    .chain((!is_first).then_some(lasting))
+                    .collect()
+            }
+            Self::ForwarderSilent { link, resource, millis } => {
+                vec![Self::Silent { connection: link.connection, resource, millis }]
+            }
+            Self::Reset { connection, millis, .. } => vec![Self::Reachable(connection, millis)],
+            Self::Dismissed(..) | Self::CutShort(..) | Self::Rejected(_) | Self::Behind { .. } => {
+                Vec::new()
+            }
+            fact => vec![fact],
+        }
+    }
 }
 
 impl Notice {

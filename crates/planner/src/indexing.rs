@@ -183,6 +183,9 @@ impl Planner {
             self.waits.remove(&Task::Index(stream));
         }
         self.cuts.retire(|stream| self.intervals[stream].covered);
+        if is_log && self.steady_senders.record_overdue(&mut self.cuts, &self.deliveries) {
+            self.cuts.derive_outages(self.setup.settings.senders, self.reach_millis());
+        }
     }
 
     /// Gives its positions and its times to a stream's next block, which lies between two ends.
@@ -207,9 +210,7 @@ impl Planner {
             self.unplanned.spans += spans;
             self.unplanned.error_bytes += entry.indexed.errors.bytes();
             self.deliveries.add(&entry);
-            if self.steady_senders.add(&entry, &mut self.cuts, bounds.1)
-                | self.steady_senders.record_overdue(&mut self.cuts, &self.deliveries)
-            {
+            if self.steady_senders.add(&entry, &mut self.cuts, bounds.1) {
                 self.cuts.derive_outages(self.setup.settings.senders, bounds.1);
             }
             self.trigger_ratio.add(&entry.indexed);

@@ -127,8 +127,15 @@ impl Planner {
 
     fn senders_progress(&self, newest: &Plan) -> SendersProgress {
         let now = self.cuts.indexed_until.logical;
+        let patience_millis = self.setup.settings.senders.patience_millis;
         SendersProgress {
             silent_for: self.cuts.faults.silent_millis(now).map(Duration::from_millis),
+            forwarder_silent_for: self
+                .cuts
+                .faults
+                .forwarder_silent_millis(now, patience_millis)
+                .map(Duration::from_millis),
+            rejected_ago: self.steady_senders.rejected_millis(now).map(Duration::from_millis),
             late_by: self.steady_senders.late_millis(now).map(Duration::from_millis),
             ..self.deliveries.progress(newest)
         }

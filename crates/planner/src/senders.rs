@@ -1,4 +1,4 @@
-//! Merges what receivers note about the progress of senders, and records it as faults. [`etg_senders::Silence`] has what follows.
+//! Merges what receivers note about the progress of senders, and records it as faults. The crate `etg_senders` has what follows.
 //!
 //! Senders move between receivers, so only the planner knows that a sender which is new to one receiver was steady at another, and
 //! how old its requests usually are. A new planner learns that again from the plans. Only a sender that was steady counts: one
@@ -9,13 +9,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_core::{BlockEntry, ConnectionId, Notice, ResourceId, SenderAddress, SenderFact, SenderId};
-use etg_senders::{LOST_PROBE_MILLIS_MAX, SilentSender};
-use etg_stream::{LogicalTime, RealTime};
+use etg_core::{
+    BlockEntry, ConnectionId, ForwarderLink, Notice, ResourceId, SenderAddress, SenderFact,
+    SenderId,
+};
+use etg_senders::{Absence, Faults, LOSS_MILLIS_MIN, LOST_PROBE_MILLIS_MAX, SilentSender};
+use etg_stream::{LogicalTime, RealTime, StreamId};
 
 use super::cuts::Cuts;
 use super::exposing::SenderEvidence;
-use super::overdue::Collectors;
+use super::forwarders::{self, Ledger};
 use super::unheard::Unheard;
 
 const STEADY_FOR_MILLIS: u64 = SenderFact::STEADY_FOR_MILLIS;
@@ -35,6 +38,20 @@ struct Known {
     steady_at: LogicalTime,
     /// When it was last noted as steady or late.
     noted_at: LogicalTime,
+    /// A bit for each slot at which it has been steady. Slots that are 64 apart share one.
+    slots: u64,
+    /// When a resource last came to one of those, unless it has been late there since it was last steady.
+    prompt_at: Option<LogicalTime>,
+}
+
+impl Known {
+    fn was_steady_at(&self, slot: StreamId) -> bool {
+        self.slots & bit_of(slot) != 0
+    }
+}
+
+fn bit_of(slot: StreamId) -> u64 {
+    1_u64.rotate_left(slot.0)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +60,8 @@ struct Lateness {
     millis: u64,
     /// The time between its requests.
     gap_millis: u64,
+    /// See [`SenderFact::Behind`].
+    is_queue: bool,
 }
 
 /// The senders that are steady, or were so lately.
@@ -50,7 +69,7 @@ struct Lateness {
 pub struct SteadySenders {
     known: BTreeMap<SenderId, Known>,
     unheard: Unheard,
-    collectors: Collectors,
+    forwarders: Ledger,
     /// When the planner or a receiver last had no room for a sender.
     overflowed_at: Option<LogicalTime>,
     pruned_at: LogicalTime,
@@ -63,13 +82,18 @@ impl SteadySenders {
     pub fn replay(&mut self, block: &BlockEntry) {
         self.remember(block);
         self.unheard.on_replayed(block);
-        self.collectors.judged_at = self.collectors.judged_at.max(Some(block.entered.end));
+        self.forwarders.judged_at = self.forwarders.judged_at.max(Some(block.entered.end));
     }
 
-    /// Returns the Collectors that `block` shows again after a long pause, with its length.
-    fn remember(&mut self, block: &BlockEntry) -> Vec<(SenderAddress, u64)> {
-        let (time, mut returned) = (block.entered.end, Vec::new());
+    fn remember(&mut self, block: &BlockEntry) {
+        let (time, slot) = (block.entered.end, block.indexed.block.stream);
         self.forget_old(time);
+        for resource in resources_in(block) {
+            let known = self.known.get_mut(&SenderId::Resource(resource));
+            if let Some(known) = known.filter(|it| it.was_steady_at(slot)) {
+                known.prompt_at = known.prompt_at.map(|it| it.max(time));
+            }
+        }
         for fact in facts_in(block) {
             match fact {
                 SenderFact::Steady(sender, age_millis) => {
@@ -78,6 +102,8 @@ impl SteadySenders {
                             usual_age_millis: Some(age_millis),
                             steady_at: time,
                             noted_at: time,
+                            slots: self.known.get(&sender).map_or(0, |it| it.slots) | bit_of(slot),
+                            prompt_at: Some(time),
                         };
                         self.known.insert(sender, known);
                     } else {
@@ -88,75 +114,61 @@ impl SteadySenders {
                 SenderFact::Rewound(sender) => {
                     self.known.entry(sender).and_modify(|it| it.usual_age_millis = None);
                 }
-                SenderFact::Late { sender, .. } if self.lateness(fact, time).is_some() => {
-                    self.known.entry(sender).and_modify(|it| it.noted_at = time);
+                SenderFact::Late { sender, .. } if self.lateness(fact, block).is_some() => {
+                    self.known
+                        .entry(sender)
+                        .and_modify(|it| (it.noted_at, it.prompt_at) = (time, None));
                 }
-                SenderFact::Collector(address, resource) => {
-                    let millis = self.collectors.note(address, resource, block);
-                    returned.extend(millis.map(|it| (address, it)));
-                }
-                SenderFact::CollectorConnection(address, connection, resource) => {
-                    self.collectors.note_connection((address, connection), resource, block);
-                }
-                SenderFact::CollectorClosed(address, connection) => {
-                    self.collectors.note_closed(address, connection, time);
-                }
-                SenderFact::Silent { connection, resource, millis } => {
+                SenderFact::Silent { connection, resource, millis }
+                | SenderFact::ForwarderSilent {
+                    link: ForwarderLink { connection, .. },
+                    resource,
+                    millis,
+                } => {
                     let since = block.entered.start.minus(millis.into());
-                    if self.was_any_steady(connection, resource, since) {
+                    if self.was_steady_until(fact, since) {
                         self.unheard.add(connection, resource, since..time);
                     }
                 }
-                SenderFact::Reachable(connection, millis) => {
+                SenderFact::Reachable(connection, millis)
+                | SenderFact::Reset { connection, millis, .. } => {
                     self.unheard.on_reachable(connection, millis.into());
                 }
-                _ => {}
+                _ => self.forwarders.add(fact, block),
             }
         }
         self.unheard.note_moves(&block.entered, has_come_in(block));
-        returned
     }
 
     /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
     pub fn add(&mut self, block: &BlockEntry, cuts: &mut Cuts, reach_millis: u64) -> bool {
         let entered = &block.entered;
-        let mut late =
-            Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, entered.end)));
-        let returned = self.remember(block);
-        // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
-        let is_explained = |millis: u64| {
-            let logical_millis =
-                cuts.outages.stops.logical_millis(millis, entered.start, entered.end);
-            cuts.outages.awaits_retries_at(entered.end.minus(logical_millis), reach_millis)
-                || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
-        };
-        late.retain(|it| !is_explained(it.millis));
-        let worst = late.into_iter().reduce(|a, b| Lateness {
-            millis: a.millis.max(b.millis),
-            gap_millis: a.gap_millis.max(b.gap_millis),
-        });
-        let (faults, mut has_changed) = (&mut cuts.faults, worst.is_some());
-        if let Some(lateness) = worst {
-            self.last_lateness = Some((entered.end, lateness));
-            faults.record_lateness(entered.clone(), lateness.millis, lateness.gap_millis);
-        }
-        for (address, millis) in returned {
-            has_changed |= faults.record_reachable(address.0, entered.end, millis);
-        }
+        let late = Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, block)));
+        self.remember(block);
+        let mut has_changed = self.record_worst(late, entered, cuts, reach_millis);
+        let faults = &mut cuts.faults;
         for fact in facts_in(block) {
             match fact {
-                SenderFact::Silent { connection, resource, millis } => {
+                SenderFact::Silent { millis, .. } | SenderFact::ForwarderSilent { millis, .. } => {
                     let since = silent_since(&cuts.real_clock.real_time, entered, millis);
-                    if self.was_any_steady(connection, resource, since) {
-                        let (connection, resource) = (connection.0, resource.0);
-                        faults.record_silence(SilentSender {
-                            connection,
-                            resource,
-                            since,
-                            has_moved: false,
-                        });
+                    if let Some(sender) = self.silent_sender(fact, since, block, faults) {
+                        faults.record_silence(sender);
                         has_changed = true;
                     }
+                }
+                SenderFact::Reset { connection, millis, was_cut_off } => {
+                    has_changed |=
+                        faults.record_reset(connection.0, entered.end, millis.into(), was_cut_off);
+                }
+                SenderFact::CutShort(address, millis)
+                    if self.forwarders.has_been_steady(address) =>
+                {
+                    faults.record_overdue(self.interrupted(address, entered, millis.into()));
+                    has_changed = true;
+                }
+                SenderFact::Rejected(address) if self.forwarders.has_been_steady(address) => {
+                    faults.record_unawaited(entered.clone(), 0);
+                    has_changed = true;
                 }
                 SenderFact::SdkSilent { resource, millis, .. } => {
                     let (since, millis) =
@@ -187,37 +199,149 @@ impl SteadySenders {
         self.unheard.record_heard(entered.end, faults) || has_changed
     }
 
-    /// Records the Collectors that are [overdue](super::overdue) by the time up to which all streams are indexed. Returns whether there was any.
+    /// Records the worst of what was found `late` in a block that has `entered` then. Returns whether there was any.
+    fn record_worst(
+        &mut self,
+        mut late: Vec<Lateness>,
+        entered: &Range<LogicalTime>,
+        cuts: &mut Cuts,
+        reach_millis: u64,
+    ) -> bool {
+        // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
+        // But a queue that is beyond doubt can outlast the wait for that fault.
+        let is_explained = |&Lateness { millis, is_queue, .. }: &Lateness| {
+            let logical_millis =
+                cuts.outages.stops.logical_millis(millis, entered.start, entered.end);
+            !is_queue
+                && cuts.outages.awaits_retries_at(entered.end.minus(logical_millis), reach_millis)
+                || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
+        };
+        late.retain(|it| !is_explained(it));
+        let worst = late.into_iter().reduce(|a, b| Lateness {
+            millis: a.millis.max(b.millis),
+            gap_millis: a.gap_millis.max(b.gap_millis),
+            ..a
+        });
+        let patience_millis = cuts.outages.patience_millis();
+        let faults = &mut cuts.faults;
+        if let Some(lateness) = worst {
+            self.last_lateness = Some((entered.end, lateness));
+            let Lateness { millis, gap_millis, .. } = lateness;
+            faults.record_lateness(entered.clone(), millis.min(patience_millis), gap_millis);
+            if millis > patience_millis {
+                faults.record_unawaited(entered.clone(), millis);
+            }
+        }
+        worst.is_some()
+    }
+
+    /// The sender that has been silent `since` this time by a `fact` of `block`, if traces may have to wait for it.
+    fn silent_sender(
+        &self,
+        fact: SenderFact,
+        since: LogicalTime,
+        block: &BlockEntry,
+        faults: &Faults,
+    ) -> Option<SilentSender> {
+        let (slot, noticed_at) = (Some(block.indexed.block.stream), block.entered.end);
+        let (sender, millis, address) = match fact {
+            SenderFact::Silent {
+                connection: ConnectionId(connection),
+                resource: ResourceId(resource),
+                millis,
+            } => (
+                SilentSender { connection, resource, since, slot, ..SilentSender::default() },
+                millis,
+                None,
+            ),
+            SenderFact::ForwarderSilent { link, millis, .. } => {
+                let key = (link.address, link.is_sole.then_some(link.connection));
+                let missing = self.forwarders.missing(key, since..noticed_at, Absence::Silent);
+                let (connection, resource) = (link.connection.0, link.lowest.0);
+                (SilentSender { connection, resource, slot, ..missing }, millis, Some(link.address))
+            }
+            _ => return None,
+        };
+        // A receiver that has failed tells only afterwards of the connections that its senders have long left.
+        let has_left = faults.failures_of_senders()(&sender).is_some_and(|(failed_at, _)| {
+            let moved_from = failed_at.plus(LOSS_MILLIS_MIN);
+            match address {
+                Some(address) => self.forwarders.noted_at(address) > Some(moved_from),
+                None => u64::from(millis) > LOSS_MILLIS_MIN,
+            }
+        });
+        (self.was_steady_until(fact, since) && !has_left).then_some(sender)
+    }
+
+    /// The forwarder at `address`, which has given an upload of so many `millis` up. If nothing else gets through, it is silent.
+    fn interrupted(
+        &self,
+        address: SenderAddress,
+        entered: &Range<LogicalTime>,
+        millis: u64,
+    ) -> SilentSender {
+        let began_at = entered.start.minus(millis);
+        self.forwarders.missing((address, None), began_at..entered.end, Absence::Interrupted)
+    }
+
+    /// Records which [forwarders] are overdue or back, by the time up to which all streams are indexed. Returns whether there was any.
     pub fn record_overdue(&mut self, cuts: &mut Cuts, deliveries: &SenderEvidence) -> bool {
         let (now, unheard_slots) = (cuts.indexed_until.logical, cuts.receivers.unheard_slots());
-        let has_come = |resource, after| deliveries.has_come(resource, after);
-        self.collectors.record_overdue(now, &unheard_slots, &mut cuts.faults, has_come)
-            | self.collectors.record_overdue_connections(now, &mut cuts.faults, deliveries)
+        self.forwarders.judged_at != Some(now)
+            && forwarders::judge(
+                &mut self.forwarders,
+                (now, &unheard_slots),
+                &mut cuts.faults,
+                deliveries,
+            )
+    }
+
+    /// How long before `time` a steady forwarder's request was refused for good, if that is recent.
+    pub fn rejected_millis(&self, time: LogicalTime) -> Option<u64> {
+        Some(time.since(self.forwarders.rejected_at?)).filter(|&it| it <= REMEMBERED_MILLIS)
     }
 
     /// By how much the sender is late for which traces wait at `time`, if there is one.
     pub fn late_millis(&self, time: LogicalTime) -> Option<u64> {
-        let (noted_at, Lateness { millis, gap_millis }) = self.last_lateness?;
+        let (noted_at, Lateness { millis, gap_millis, .. }) = self.last_lateness?;
         (time.since(noted_at) <= etg_senders::NOTED_AGAIN_MILLIS + gap_millis).then_some(millis)
     }
 
-    /// By how much a steady sender is later than usual at `time`, if `fact` says that.
-    fn lateness(&self, fact: SenderFact, time: LogicalTime) -> Option<Lateness> {
+    /// By how much a steady sender is later than usual, if this `fact` of `block` says that.
+    fn lateness(&self, fact: SenderFact, block: &BlockEntry) -> Option<Lateness> {
+        if let SenderFact::Behind { millis, gap_millis } = fact {
+            return Some(Lateness {
+                millis: millis.into(),
+                gap_millis: gap_millis.into(),
+                is_queue: true,
+            });
+        }
+        let (time, slot) = (block.entered.end, block.indexed.block.stream);
         let SenderFact::Late { sender, age_millis, gap_millis } = fact else { return None };
         let known = self.known.get(&sender)?;
         let millis = age_millis.saturating_sub(known.usual_age_millis?);
         // The sender cannot be behind what it has delivered before. Older spans are a replay, or come from another clock.
         let is_plausible = |&it: &u64| it <= time.since(known.steady_at) + STEADY_FOR_MILLIS;
         let millis = (millis > SenderFact::LATE_MILLIS_MIN).then_some(millis.unsigned_abs());
-        Some(Lateness { millis: millis.filter(is_plausible)?, gap_millis: gap_millis.into() })
+        // A receiver that gets only a sender's copies finds it late. But its own has had newer spans by then.
+        let are_copies =
+            |&it: &u64| !known.was_steady_at(slot) && known.prompt_at > Some(time.minus(it));
+        let millis = millis.filter(|it| is_plausible(it) && !are_copies(it))?;
+        Some(Lateness { millis, gap_millis: gap_millis.into(), is_queue: false })
     }
 
-    fn was_any_steady(
-        &self,
-        connection: ConnectionId,
-        resource: ResourceId,
-        time: LogicalTime,
-    ) -> bool {
+    /// Whether the sender was steady at this `time` whose silence `fact` tells of.
+    fn was_steady_until(&self, fact: SenderFact, time: LogicalTime) -> bool {
+        let (connection, resource) = match fact {
+            SenderFact::ForwarderSilent { link, .. }
+                if self.forwarders.was_steady((link.address, link.connection), time) =>
+            {
+                return true;
+            }
+            SenderFact::ForwarderSilent { link, resource, .. } => (link.connection, resource),
+            SenderFact::Silent { connection, resource, .. } => (connection, resource),
+            _ => return false,
+        };
         let ids = [SenderId::Connection(connection), SenderId::Resource(resource)];
         ids.iter().any(|it| self.was_steady(it, time))
     }
@@ -233,7 +357,7 @@ impl SteadySenders {
             let kept_millis = if is_full { STEADY_FOR_MILLIS } else { REMEMBERED_MILLIS };
             self.known.retain(|_, it| time.since(it.noted_at) <= kept_millis);
             self.unheard.forget_old(time);
-            self.collectors.forget_old(time);
+            self.forwarders.forget_old(time);
             self.pruned_at = time;
         }
     }
@@ -252,14 +376,18 @@ fn silent_since(real_time: &RealTime, entered: &Range<LogicalTime>, millis: u32)
     times.find(|&it| real_time.millis_at(it) <= began_at).unwrap_or(entered.start.minus(millis))
 }
 
+/// The resources that have come in `block`.
+fn resources_in(block: &BlockEntry) -> impl Iterator<Item = ResourceId> {
+    block.indexed.notices.iter().filter_map(|notice| match notice {
+        Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(*resource),
+        _ => None,
+    })
+}
+
 /// Tells whether a resource has come in `block`.
 fn has_come_in(block: &BlockEntry) -> impl Fn(u32) -> bool {
-    let delivered = block.indexed.notices.iter().filter_map(|notice| match notice {
-        Notice::Delivered(resource) | Notice::Opened(_, resource) => Some(resource.0),
-        _ => None,
-    });
-    let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(delivered));
-    move |resource| delivered.contains(&resource)
+    let delivered = std::cell::LazyCell::new(|| BTreeSet::from_iter(resources_in(block)));
+    move |resource| delivered.contains(&ResourceId(resource))
 }
 
 fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
@@ -272,7 +400,6 @@ fn facts_in(block: &BlockEntry) -> impl Iterator<Item = SenderFact> {
 #[cfg(test)]
 mod tests {
     use etg_senders::{Failure, How, SenderModel, UnderWay};
-    use etg_stream::StreamId;
 
     use super::*;
     use crate::exposing::tests::block_with;
@@ -319,6 +446,26 @@ mod tests {
             do_clocks_agree: true,
         };
         (deadline.since(entered), outages.may_have_lost(&trace))
+    }
+
+    /// A resource is steady at slot 0, and comes there until the `last` second. At 130 s, slot 1 finds it 30 s late.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn old_spans_at_another_receiver_are_late_only_if_their_sender_has_left_its_own() {
+        for (last, is_late) in [(130, false), (90, true)] {
+            let (mut senders, sender) =
+                (SteadySenders::default(), SenderId::Resource(ResourceId(1)));
+            let mut cuts = Cuts::resume(None, std::time::Instant::now());
+            let steady = (80, 0, Notice::Sender(SenderFact::Steady(sender, 0)));
+            let deliveries =
+                (90..=last).step_by(10).map(|it| (it, 0, Notice::Delivered(ResourceId(1))));
+            let late =
+                Notice::Sender(SenderFact::Late { sender, age_millis: 30_000, gap_millis: 500 });
+            for notice in [steady].into_iter().chain(deliveries).chain([(130, 1, late)]) {
+                senders.add(&block_with(notice), &mut cuts, REACH_MILLIS);
+            }
+            assert_eq!(senders.late_millis(LogicalTime(130_000)).is_some(), is_late);
+        }
     }
 
     fn silent(id: u32) -> Notice {
@@ -438,8 +585,9 @@ mod tests {
             (90, Notice::Sender(steady)),
             (100, silent(7)),
             (140, Notice::Delivered(ResourceId(7))),
+            (140, collector(7)),
         ];
-        assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [216, 191]);
+        assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [217, 191]);
     }
 
     /// The notes of a Collector with `resource` on `connection`, in every second of these `seconds`.
@@ -504,9 +652,14 @@ mod tests {
 
     #[test]
     fn but_not_for_one_that_has_retried_or_has_another_address_or_had_ceased_before() {
+        let (address, connection, lowest) = (SenderAddress(10), ConnectionId(1), ResourceId(7));
+        let link =
+            ForwarderLink { address, connection, lowest, is_sole: false, is_balancer: false };
+        let from_elsewhere =
+            SenderFact::Forwarded { link, resource: lowest, age_millis: 0, is_first: true };
         for (last_second, later) in [
             (100, &[(109, collector(8))][..]),
-            (100, &[(109, Notice::Delivered(ResourceId(7)))]),
+            (100, &[(109, Notice::Sender(from_elsewhere))]),
             (94, &[]),
         ] {
             assert_eq!(

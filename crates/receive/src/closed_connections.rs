@@ -15,6 +15,8 @@ use std::time::Duration;
 use etg_core::{ConnectionId, ResourceId};
 use tokio::time::Instant;
 
+use crate::ping::Rhythm;
+
 /// A closed connection is remembered for this long, and a resource for at least this long after its last request.
 const KEPT_FOR: Duration = Duration::from_secs(60);
 /// So many are remembered, in under 1 MB. Beyond that only the addresses of the oldest are, and a silence there marks all traces.
@@ -37,6 +39,8 @@ pub struct Identity {
     pub used_at: Instant,
     /// When its sender's [own queue](crate::evidence::Evidence::on_own_queue) was last noted under this ID.
     pub queue_noted_at: Option<Instant>,
+    /// What the [pings](crate::ping) knew of its requests when it last closed.
+    pub rhythm: Option<Rhythm>,
 }
 
 impl Identity {
@@ -49,6 +53,7 @@ impl Identity {
             since: now,
             used_at: now,
             queue_noted_at: None,
+            rhythm: None,
         }
     }
 
@@ -72,6 +77,11 @@ impl Identity {
     pub fn has_one_resource(&self) -> bool {
         let mut resources = self.resources.iter().flatten();
         resources.next().is_some_and(|first| resources.all(|it| it == first))
+    }
+
+    /// The lowest of its recent resources.
+    pub fn lowest_resource(&self) -> Option<ResourceId> {
+        self.resources.iter().flatten().min().copied()
     }
 
     fn address_hash(&self) -> Option<u32> {

@@ -445,7 +445,7 @@ impl Table {
 impl Connection {
     /// Whether this receiver has closed it, or has asked its client to.
     pub fn is_ended_by_us(&self) -> bool {
-        self.is_given_up() || self.is_retired() || self.ping.has_closed()
+        self.is_given_up() || self.trail.is_dismissed() || self.ping.has_closed()
     }
 
     pub fn new() -> Self {

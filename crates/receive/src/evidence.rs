@@ -13,9 +13,12 @@
 //!
 //! A silence is also noted as a [fact](SenderFact), so that all traces wait if the sender was steady. An SDK has a fact of its own, as it
 //! holds only the spans of one process. A connection is an SDK's if its `User-Agent` says so and it has delivered a single resource.
+//! A [forwarder](etg_core::ForwarderLink) has one too. If its silent connection is closed, that may be a balancer's doing, and is no answer.
 //!
 //! A resource that keeps coming is noted once in 10 s. If it then falls quiet, its last delivery is noted afterwards, as that may be
 //! the only sign that its sender has left a failed receiver.
+
+mod forwarding;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::convert::Infallible;
@@ -25,13 +28,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use etg_core::{ConnectionId, Notice, ResourceId, SenderAddress, SenderFact};
+use etg_core::{ConnectionId, Notice, ResourceId, SenderFact, Version};
 use etg_log::{Appender, Request};
 use etg_senders::{LEASE_MILLIS, LOSS_MILLIS_MIN, LOST_PROBE_MILLIS_MAX};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::closed_connections::{ClosedConnections, Identity};
+use crate::forwarders::Forwarders;
 
 const REPEATED_AFTER: Duration = Duration::from_millis(Notice::REPEATED_AFTER_MILLIS);
 /// Requests bring so many deliveries into the log in that time at most, which bounds the size of plans. As many again are noted afterwards, like those of
@@ -58,9 +62,22 @@ pub struct Trail {
     pub is_from_sdk: AtomicBool,
     /// Whether it is that of a Collector.
     pub is_from_collector: AtomicBool,
-    /// When it was last [noted](SenderFact::CollectorConnection) as a Collector's.
-    pub collector_noted_at: Mutex<Option<Instant>>,
+    /// See [`etg_core::ForwarderLink::is_sole`].
+    pub is_sole: AtomicBool,
+    /// Whether the receiver has asked its client to reconnect, or is closing it.
+    is_dismissed: AtomicBool,
     noted: Mutex<Option<Box<Noted>>>,
+}
+
+/// How a connection has ended that was silent.
+#[derive(Clone, Copy)]
+pub enum Ending {
+    /// The receiver has closed it.
+    Dismissed,
+    /// Its other end has, whose kernel had gone on answering.
+    Closed,
+    /// Its other end has, after a time in which packets were lost.
+    ClosedAfterCut,
 }
 
 #[cfg(test)]
@@ -94,6 +111,8 @@ struct Noted {
     answered_at: Option<Instant>,
     /// Until then, TCP may still bring pieces of the requests that its sender gave up in a long silence.
     stale_until: Option<Instant>,
+    /// When it was last [noted](SenderFact::Forwarded) as a forwarder's, and the age of that request.
+    forwarded: Option<(Instant, u32)>,
 }
 
 pub struct Evidence {
@@ -102,12 +121,15 @@ pub struct Evidence {
     has_unwritten: Notify,
     /// Whether the store's version has [facts](SenderFact). An older release would pass over all notices of a segment that has one.
     pub may_note_facts: AtomicBool,
+    /// Whether it has those of version 16 too.
+    has_version_16: AtomicBool,
 }
 
 struct State {
     last_id: u32,
     /// Those that have failed are added only once they have answered.
     closed: ClosedConnections,
+    forwarders: Forwarders,
     /// When each resource was noted, within the last [`REPEATED_AFTER`], and when it last came.
     noted_at: HashMap<ResourceId, (Instant, Instant)>,
     /// The resources that were noted lately, in order, with each notice of an opening too.
@@ -128,6 +150,7 @@ impl Evidence {
         let state = State {
             last_id: appender.process() as u32,
             closed,
+            forwarders: Forwarders::default(),
             noted_at,
             recent,
             unnoted,
@@ -135,8 +158,23 @@ impl Evidence {
             unfollowed_at: None,
             unwritten,
         };
-        let (has_unwritten, may_note_facts) = Default::default();
-        Self { appender, state: Mutex::new(state), has_unwritten, may_note_facts }
+        let (has_unwritten, may_note_facts, has_version_16) = Default::default();
+        Self { appender, state: Mutex::new(state), has_unwritten, may_note_facts, has_version_16 }
+    }
+
+    /// The store has this `version`, or a later one.
+    pub fn on_version(&self, version: Version) {
+        self.may_note_facts.fetch_or(version >= Version::V15, Relaxed);
+        self.has_version_16.fetch_or(version >= Version::V16, Relaxed);
+    }
+
+    /// What the store's version has for `fact`.
+    pub fn storable(&self, fact: SenderFact) -> Vec<SenderFact> {
+        match (self.may_note_facts.load(Relaxed), self.has_version_16.load(Relaxed)) {
+            (false, _) => Vec::new(),
+            (true, false) => fact.in_version_15(),
+            (true, true) => vec![fact],
+        }
     }
 
     /// Gives the `records` of a request their connection, and the notices for the request's `resources`.
@@ -214,6 +252,34 @@ impl Evidence {
 
     /// The connection has been `silent_for` so long, or else is answering.
     pub fn on_probed(&self, trail: &Trail, silent_for: Option<Duration>) {
+        self.follow_silence(trail, silent_for, SenderFact::Reachable);
+    }
+
+    /// The connection has had this `ending` after it was `silent_for` so long. Returns whether its client can be reached again.
+    pub fn on_silence_ended(&self, trail: &Trail, ending: Ending, silent_for: Duration) -> bool {
+        let millis = silent_for.as_millis() as u64;
+        match ending {
+            Ending::Dismissed if millis > LOST_PROBE_MILLIS_MAX => return false,
+            Ending::Closed | Ending::ClosedAfterCut
+                if millis >= LOSS_MILLIS_MIN && trail.is_from_forwarder() =>
+            {
+                let was_cut_off = matches!(ending, Ending::ClosedAfterCut);
+                let reset =
+                    |connection, millis| SenderFact::Reset { connection, millis, was_cut_off };
+                self.follow_silence(trail, None, reset);
+            }
+            _ => self.on_probed(trail, None),
+        }
+        true
+    }
+
+    /// See [`Self::on_probed`]. `ended` makes the fact for the end of a silence of so many milliseconds.
+    fn follow_silence(
+        &self,
+        trail: &Trail,
+        silent_for: Option<Duration>,
+        ended: impl FnOnce(ConnectionId, u32) -> SenderFact,
+    ) {
         let mut noted = trail.noted.lock().unwrap();
         let Some(noted) = noted.as_mut() else { return };
         if let Some(time) = silent_for.filter(|it| it.as_millis() >= LOSS_MILLIS_MIN.into()) {
@@ -243,14 +309,17 @@ impl Evidence {
                 // A relapse is also a silence by itself, which has a lease of its own.
                 let lengths = [time].into_iter().chain((in_all > time).then_some(in_all));
                 for millis in lengths.filter(|_| !is_sdk).map(millis) {
-                    self.note_fact(SenderFact::Silent { connection, resource, millis });
+                    self.note_fact(match trail.link(noted) {
+                        Some(link) => SenderFact::ForwarderSilent { link, resource, millis },
+                        None => SenderFact::Silent { connection, resource, millis },
+                    });
                 }
             }
             (Some(since), None) => {
                 (noted.silent_since, noted.sdk_silent_for) = (None, None);
                 let is_long = since.elapsed() > Duration::from_millis(LOST_PROBE_MILLIS_MAX);
                 noted.last_silence = is_long.then(|| since..Instant::now());
-                self.note_fact(SenderFact::Reachable(connection, millis(since.elapsed())));
+                self.note_fact(ended(connection, millis(since.elapsed())));
             }
             _ => return,
         }
@@ -268,18 +337,6 @@ impl Evidence {
             if noted.silent_since.is_none() && !noted.is_broken {
                 self.state.lock().unwrap().closed.add(noted.identity.clone());
             }
-        }
-    }
-
-    /// Its client has closed the connection, and nothing that this receiver has done can be the reason.
-    pub fn on_left(&self, trail: &Trail) {
-        if trail.collector_noted_at.lock().unwrap().is_some()
-            && let Some(&address) = trail.address.get()
-            && let Some(noted) = trail.noted.lock().unwrap().as_ref()
-            && noted.failed_at.is_none()
-        {
-            let address = SenderAddress::of(address);
-            self.note_fact(SenderFact::CollectorClosed(address, noted.identity.id));
         }
     }
 
@@ -314,9 +371,7 @@ impl Evidence {
 
     /// Has `fact` written without a request.
     pub fn note_fact(&self, fact: SenderFact) {
-        if self.may_note_facts.load(Relaxed) {
-            self.push(Notice::Sender(fact));
-        }
+        self.storable(fact).into_iter().for_each(|it| self.push(Notice::Sender(it)));
     }
 
     fn push(&self, notice: Notice) {
@@ -371,6 +426,7 @@ impl Noted {
             noticed_at: None,
             answered_at: None,
             stale_until,
+            forwarded: None,
         }
     }
 
@@ -430,7 +486,9 @@ impl State {
         let unwritten = self.unwritten.iter().map(|&(found_at, mut notice)| {
             if let Notice::Failed { millis, .. }
             | Notice::Sender(
-                SenderFact::Silent { millis, .. } | SenderFact::SdkSilent { millis, .. },
+                SenderFact::Silent { millis, .. }
+                | SenderFact::SdkSilent { millis, .. }
+                | SenderFact::ForwarderSilent { millis, .. },
             ) = &mut notice
             {
                 *millis = millis.saturating_add((now - found_at).as_millis() as u32);
@@ -473,7 +531,7 @@ mod tests {
     }
 
     /// A connection from the `host` with this number that has delivered these `resources`, and its ID.
-    fn connect(
+    pub fn connect(
         evidence: &Evidence,
         host: u8,
         resources: impl IntoIterator<Item = u32>,
@@ -663,7 +721,7 @@ mod tests {
         assert_eq!(log.reports().await.unwrap()[0].refused_requests, 1);
     }
 
-    fn evidence() -> Evidence {
+    pub fn evidence() -> Evidence {
         let log = Log::new(Arc::new(InMemory::new()));
         Evidence::new(log.unstarted_appender(0, AppendLimits::default()).0)
     }

@@ -29,13 +29,26 @@ struct Checks {
     resumed_at: Option<Instant>,
 }
 
+impl Checks {
+    fn have_stopped(&self, gap: Duration) -> bool {
+        gap > PAUSE_MIN.max(2 * self.usual_gap)
+    }
+}
+
 impl HealthChecks {
+    /// Whether `client` keeps checking, as a load balancer does.
+    pub fn come_from(&self, client: IpAddr) -> bool {
+        let all = self.0.lock().unwrap();
+        all.get(&client)
+            .is_some_and(|it| it.count >= CHECKS_MIN && !it.have_stopped(it.last.elapsed()))
+    }
+
     pub fn note(&self, client: IpAddr, now: Instant) {
         let mut all = self.0.lock().unwrap();
         let first = Checks { count: 0, last: now, usual_gap: Duration::ZERO, resumed_at: None };
         let checks = all.entry(client.to_canonical()).or_insert(first);
         let gap = now - std::mem::replace(&mut checks.last, now);
-        if checks.count >= CHECKS_MIN && gap > PAUSE_MIN.max(2 * checks.usual_gap) {
+        if checks.count >= CHECKS_MIN && checks.have_stopped(gap) {
             checks.resumed_at = Some(now);
         }
         (checks.count, checks.usual_gap) = (checks.count + 1, gap.max(checks.usual_gap * 9 / 10));

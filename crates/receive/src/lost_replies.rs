@@ -87,6 +87,25 @@ struct Counters {
     /// When the last data was sent, if the client has acknowledged that.
     heard_after: Option<Instant>,
     traffic: Option<Traffic>,
+    /// Whether the other end has closed or reset it, or the kernel has given it up.
+    has_ended: bool,
+}
+
+/// A connection that was silent at the last look.
+struct Silent {
+    connection: Arc<Connection>,
+    time: Duration,
+    /// Whether its packets were lost, and not only its ping was unanswered.
+    is_cut_off: bool,
+    body_bytes: u64,
+}
+
+impl Silent {
+    /// It has been silent for this `time`, and `stuck_for` so long if its packets are lost.
+    fn new(connection: Arc<Connection>, time: Duration, stuck_for: Option<Duration>) -> Self {
+        let (is_cut_off, body_bytes) = (stuck_for.is_some(), connection.body_bytes());
+        Self { connection, time, is_cut_off, body_bytes }
+    }
 }
 
 /// A run of segments that have brought nothing new.
@@ -216,7 +235,7 @@ impl Detector {
 /// Keeps telling the `receiver`'s appender and its evidence what becomes of its replies.
 pub async fn watch(receiver: &Receiver) -> Infallible {
     let Receiver { connections, appender, uplink, .. } = receiver;
-    let mut silent = HashMap::<u64, (Arc<Connection>, Duration)>::new();
+    let mut silent = HashMap::<u64, Silent>::new();
     let (mut detector, mut was_lost) = (Detector::default(), false);
     // The clients that have been silent since replies were last arriving.
     let mut cut_off = HashSet::new();
@@ -246,20 +265,22 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
             let Some(counters) = counters(socket) else { continue };
             let last = detector.connections.get(&id).map_or(0, |it| it.0.bytes_received);
             let has_gap = add_to(&mut survey, (id, socket), &connection, &counters);
-            let silent_for =
-                stuck_for(uplink, id, &counters, has_gap && counters.bytes_received == last)
-                    .max(unanswered_for(&connection, socket, &counters));
-            if were_silent.remove(&id).is_some() || silent_for.is_some() {
+            let is_behind_gap = has_gap && counters.bytes_received == last;
+            let stuck_for = stuck_for(uplink, id, &counters, is_behind_gap);
+            let silent_for = stuck_for.max(unanswered_for(&connection, socket, &counters));
+            // A socket that has ended is not silent, and has not answered either.
+            let silent_for = silent_for.filter(|_| !counters.has_ended);
+            if !counters.has_ended && (were_silent.remove(&id).is_some() || silent_for.is_some()) {
                 receiver.note_probe(&connection, silent_for);
             }
             if connection.is_appending() {
                 in_use.push((Reverse(counters.bytes_received.saturating_sub(last)), (id, socket)));
             }
-            silent.extend(silent_for.map(|time| (id, (connection, time))));
+            silent.extend(silent_for.map(|it| (id, Silent::new(connection, it, stuck_for))));
             all.push((id, counters));
         }
         note_closed(receiver, &mut machine_cut, were_silent.into_values());
-        cut_off.extend(silent.values().filter_map(|it| it.0.trail.address.get().copied()));
+        cut_off.extend(silent.values().filter_map(|it| it.connection.trail.address.get().copied()));
         let resumed = detector.looked_at.map(|it| receiver.health_checks.resumed_after(it));
         detector.is_checked_again = resumed.iter().flatten().any(|it| cut_off.contains(it))
             || has_machine_healed && silent.is_empty() && receiver.is_balanced();
@@ -289,12 +310,13 @@ pub async fn watch(receiver: &Receiver) -> Infallible {
 fn note_closed(
     receiver: &Receiver,
     machine_cut: &mut MachineCut,
-    closed: impl Iterator<Item = (Arc<Connection>, Duration)>,
+    closed: impl Iterator<Item = Silent>,
 ) {
-    for (connection, time) in closed {
-        if !connection.is_given_up() && time < PROBE_INTERVAL * (PROBES_MAX as u32 - 1) {
-            receiver.evidence.on_probed(&connection.trail, None);
-        } else {
+    for Silent { connection, time, is_cut_off, body_bytes } in closed {
+        // The rest of an upload shows as well that packets were held up on their way.
+        let was_cut_off = is_cut_off || connection.body_bytes() > body_bytes;
+        let has_timed_out = is_cut_off && time >= PROBE_INTERVAL * (PROBES_MAX as u32 - 1);
+        if has_timed_out || !receiver.on_silence_ended(&connection, time, was_cut_off) {
             machine_cut.on_client_given_up();
         }
     }
@@ -360,6 +382,8 @@ fn stuck_for(
 #[cfg(target_os = "linux")]
 fn counters(socket: RawFd) -> Option<Counters> {
     const ESTABLISHED: u8 = 1;
+    /// The states in which only our half is closed, as by a ping.
+    const FIN_WAIT: [u8; 2] = [4, 5];
     /// The kernel counts these times in ticks of up to 10 ms. If the processor that counts them stalls, as a
     /// virtual one can, another takes over only after five.
     const LAG_MILLIS: u64 = 50;
@@ -390,6 +414,7 @@ fn counters(socket: RawFd) -> Option<Counters> {
             round_trip: Duration::from_micros(info.tcpi_rtt.into()),
             is_reachable: unanswered == 0 && unheard < PROBE_INTERVAL / 2,
         }),
+        has_ended: info.tcpi_state != ESTABLISHED && !FIN_WAIT.contains(&info.tcpi_state),
     })
 }
 

@@ -100,6 +100,11 @@ impl Refusal {
         }
     }
 
+    /// Whether the request is too large in some way, so that its sender drops it.
+    pub fn is_for_size(&self) -> bool {
+        self.codes().0 == StatusCode::PAYLOAD_TOO_LARGE
+    }
+
     /// How long the client should wait before it retries, or `None` if a retry would fail again.
     pub fn retry_after(&self) -> Option<Duration> {
         match self {

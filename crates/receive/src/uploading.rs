@@ -3,7 +3,8 @@
 //! If the sender cancels an upload because the receiver was paused or busy, it was turned away, as by a refusal. That is assumed
 //! whenever the receiver was slow during the upload, unless the sender had also stalled in time that the receiver has not wasted.
 //! An upload that is found cancelled after a long pause is part of that failure, and needs no wait of its own.
-//! Any other upload that is cut off is only [evidence](crate::evidence) for the traces of its own connection.
+//! Any other upload that is cut off is only [evidence](crate::evidence) for the traces of its own connection. But a forwarder that gives an
+//! upload up after a second or more has timed out on a slow link. Any trace may have a span in it, so all wait for its retry.
 //!
 //! The receiver also breaks uploads off itself. It does that to make room, by evicting the upload from the pool or by closing its connection. What follows depends on how
 //! long the sender had been silent, since a lost packet cannot be told from a stall on purpose.
@@ -17,6 +18,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use etg_core::SenderFact;
 use etg_log::Appender;
 use etg_senders::SENDER_TIMEOUT_MILLIS;
 use tokio::time::Instant;
@@ -101,6 +103,15 @@ impl Drop for Uploading<'_> {
             let has_hung = self.appender.resumed_at().is_some_and(|it| it.elapsed() < TIMEOUT_MIN);
             if !slow.is_some_and(|slow| was_held_up(during, fed_at, slow)) {
                 self.evidence.on_cut_off(&self.connection.trail, self.began_at);
+                // One that has long stood still was given up in a silence, which has a wait of its own.
+                let (lasted, trail) = (self.began_at.elapsed(), &self.connection.trail);
+                if lasted >= TIMEOUT_MIN
+                    && fed_at.elapsed() < SENDER_TIMEOUT
+                    && trail.is_from_forwarder()
+                {
+                    let millis = lasted.as_millis() as u32;
+                    self.evidence.note_of_forwarder(trail, |it| SenderFact::CutShort(it, millis));
+                }
             } else if !has_hung {
                 self.appender.count_refusal_of(self.announced_bytes);
             }

@@ -5,17 +5,14 @@ use std::ops::Range;
 use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
-use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff, FIRST_RETRY_MILLIS, LOSS_MILLIS_MIN};
+use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff};
 use super::losses::Loss;
 use super::outages::{OutageKind, Outages};
-use super::progress::{FORGOTTEN_MILLIS, LOST_PROBE_MILLIS_MAX, Return, Silence, SilentSender};
+use super::progress::Return;
+use super::silence::Silence;
 
 /// Refusals that go on are recorded as a new fault after so long, so that the wait for the first ones has an end.
 const REFUSALS_MILLIS_MAX: u64 = 60_000;
-/// Senders that fall silent within this time of the first are one fault.
-const SILENCE_STEP_MILLIS: u64 = 2_000;
-/// All silences together list so many senders, in about 250 kB.
-const SILENT_SENDERS_MAX: usize = 4 << 10;
 
 /// The faults that may still keep a span from entering, or may have cost one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -362,7 +359,6 @@ impl Faults {
             }
         }
         self.record(during, Cause::Failure(failure));
-        self.explain_silences();
     }
 
     /// Whether the receiver at `address` has come back from a failure before `time`, and its senders may not all have retried by then.
@@ -403,30 +399,6 @@ impl Faults {
 
 /// The facts about senders' progress.
 impl Faults {
-    /// Records that a steady `sender` is silent. If there is no room to list it, it is only counted.
-    pub fn record_silence(&mut self, sender: SilentSender) {
-        self.add_silent_sender(sender, false);
-    }
-
-    /// Overdue senders have silences of their own, so that a failure still explains the others.
-    fn add_silent_sender(&mut self, sender: SilentSender, is_overdue: bool) {
-        let since = sender.since;
-        let listed: usize = self.silences().map(|(_, it)| it.senders.len()).sum();
-        if self.silence_near(since, is_overdue).is_none() {
-            let millis = if is_overdue { LOSS_MILLIS_MIN } else { 0 };
-            self.record(
-                since..since,
-                Cause::Silence(Silence { millis, is_overdue, ..Silence::default() }),
-            );
-            self.explain_silences();
-        }
-        let (_, silence) = self.silence_near(since, is_overdue).expect("it was recorded");
-        match listed < SILENT_SENDERS_MAX {
-            true => silence.senders.push(sender),
-            false => silence.unlisted += 1,
-        }
-    }
-
     /// The failures and the breaks that are over.
     pub fn returns(&self) -> impl Iterator<Item = Return> {
         self.recent.iter().filter_map(|Fault { during, cause }| match cause {
@@ -443,88 +415,6 @@ impl Faults {
             }
             _ => None,
         })
-    }
-
-    /// Records that a steady `sender` has not come again after a [return](Return), unless that is known.
-    pub fn record_overdue(&mut self, sender: SilentSender) {
-        let is_same = |it: &SilentSender| it.connection == sender.connection;
-        if !self.silences().any(|(_, it)| it.senders.iter().any(is_same)) {
-            self.add_silent_sender(sender, true);
-        }
-    }
-
-    /// Records that unlisted senders are heard again at `time`, and returns whether there was any. Given the times at which the senders of a
-    /// silence can have fallen silent, `heard` tells for how many real milliseconds those were silent, and whether any other still is.
-    pub fn record_unlisted_heard(
-        &mut self,
-        time: LogicalTime,
-        heard: impl Fn(Range<LogicalTime>) -> Option<(u64, bool)>,
-    ) -> bool {
-        let mut is_any_heard = false;
-        for (during, silence) in self.silences().filter(|(_, it)| it.unlisted > 0 && !it.is_overdue)
-        {
-            if let Some((millis, is_any_left)) =
-                heard(during.start..during.start.plus(SILENCE_STEP_MILLIS))
-            {
-                (during.end, silence.millis) = (during.end.max(time), silence.millis.max(millis));
-                silence.unlisted = if is_any_left { silence.unlisted } else { 0 };
-                is_any_heard = true;
-            }
-        }
-        is_any_heard
-    }
-
-    /// Records that `connection` gets through again at `time`, after so many real `millis`. Returns whether it was listed as silent.
-    pub fn record_reachable(&mut self, connection: u32, time: LogicalTime, millis: u64) -> bool {
-        let mut was_listed = false;
-        for (during, silence) in self.silences() {
-            for sender in
-                Vec::from_iter(silence.senders.extract_if(.., |it| it.connection == connection))
-            {
-                was_listed = true;
-                // A sender that has moved after a receiver's failure has long left that connection.
-                let has_left = sender.has_moved && silence.is_explained;
-                if !has_left && millis > LOST_PROBE_MILLIS_MAX {
-                    (during.end, silence.millis) =
-                        (during.end.max(time), silence.millis.max(millis));
-                }
-            }
-        }
-        self.recent.retain(|it| match &it.cause {
-            Cause::Silence(silence) => silence.is_open() || silence.millis > 0,
-            _ => true,
-        });
-        was_listed
-    }
-
-    /// Records that the silent senders have moved whose resource `has_come` within `entered`. Returns whether there was any.
-    /// What enters in the first seconds may have been sent before the silence.
-    pub fn record_moves(
-        &mut self,
-        entered: &Range<LogicalTime>,
-        has_come: impl Fn(u32) -> bool,
-    ) -> bool {
-        let mut has_any_moved = false;
-        for (during, silence) in self.silences() {
-            if during.start.plus(LOSS_MILLIS_MIN) < entered.start {
-                for sender in
-                    silence.senders.iter_mut().filter(|it| !it.has_moved && has_come(it.resource))
-                {
-                    (sender.has_moved, has_any_moved) = (true, true);
-                    during.end = during.end.max(entered.end);
-                    silence.millis = silence.millis.max(entered.end.since(sender.since));
-                }
-            }
-        }
-        has_any_moved
-    }
-
-    /// How long the oldest silence has lasted by `now` whose senders are unheard, that marks traces, and that no failure explains.
-    pub fn silent_millis(&self, now: LogicalTime) -> Option<u64> {
-        let is_unheard = |it: &&Fault| matches!(&it.cause, Cause::Silence(it) if it.is_open() && !it.is_explained);
-        let mut lengths =
-            self.recent.iter().filter(is_unheard).map(|it| now.since(it.during.start));
-        lengths.find(|it| (LOSS_MILLIS_MIN..=FORGOTTEN_MILLIS).contains(it))
     }
 
     /// Records that a steady sender has delivered spans within `entered` that are so many `millis` older than usual. Its requests are
@@ -546,37 +436,5 @@ impl Faults {
     /// Records that a sender has delivered only what was due by the start of `during`, and that cuts cover the rest.
     pub fn record_queue(&mut self, during: Range<LogicalTime>) {
         self.earlier.record(OutageKind::Queue, during);
-    }
-
-    fn silences(&mut self) -> impl Iterator<Item = (&mut Range<LogicalTime>, &mut Silence)> {
-        self.recent.iter_mut().filter_map(|Fault { during, cause }| match cause {
-            Cause::Silence(silence) => Some((during, silence)),
-            _ => None,
-        })
-    }
-
-    /// The silence to which a sender belongs that has been silent `since` this time.
-    fn silence_near(
-        &mut self,
-        since: LogicalTime,
-        is_overdue: bool,
-    ) -> Option<(&mut Range<LogicalTime>, &mut Silence)> {
-        self.silences().find(|(during, it)| {
-            it.is_overdue == is_overdue
-                && (during.start..during.start.plus(SILENCE_STEP_MILLIS)).contains(&since)
-        })
-    }
-
-    /// While only a receiver's replies are lost, each retransmission ends a silence and a new one begins. So a failure explains the
-    /// silences that begin until its senders' first retry.
-    fn explain_silences(&mut self) {
-        let failed = self.failures().filter(|(_, it)| it.how == How::Failed);
-        let explained = Vec::from_iter(failed.map(|(since, it)| {
-            let until = since.plus(FIRST_RETRY_MILLIS);
-            since.minus(LOSS_MILLIS_MIN)..it.back.map_or(until, |back| back.min(until))
-        }));
-        for (during, silence) in self.silences().filter(|(_, it)| !it.is_overdue) {
-            silence.is_explained |= explained.iter().any(|it| it.contains(&during.start));
-        }
     }
 }

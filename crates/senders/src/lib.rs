@@ -10,7 +10,7 @@
 //! Plans carry both: the faults for the next planner, and the outages for the table of traces. A window therefore stays the
 //! same function of its plan, whatever a later release assumes of senders.
 //!
-//! The faults are those of `etg` itself, and the times in which a steady sender was late or silent (`progress`).
+//! The faults are those of `etg` itself, and the times in which a steady sender was late (`progress`) or silent (`awaiting`).
 //!
 //! # Invariants
 //!
@@ -26,6 +26,7 @@
 //! reach after that, and is marked. One that begins at 140 s waits as long, as its other spans may be in a sender's
 //! queue, but is not marked.
 
+mod awaiting;
 mod backoff;
 mod faults;
 mod losses;
@@ -33,6 +34,7 @@ mod model;
 mod outages;
 mod progress;
 mod retries;
+mod silence;
 
 pub use backoff::{
     BACKOFF_MILLIS_FIRST, BACKOFF_SETTLED_MILLIS, Backoff, FAILOVER_MILLIS, FIRST_RETRY_MILLIS,
@@ -43,7 +45,5 @@ pub use faults::{Break, Cause, CutOff, Failure, Faults, How, Refusals, StreamsAw
 pub use losses::{Loss, UnderWay};
 pub use model::{LostReceiver, SenderModel};
 pub use outages::{OutageKind, Outages};
-pub use progress::{
-    FORGOTTEN_MILLIS, LEASE_MILLIS, LOST_PROBE_MILLIS_MAX, NOTED_AGAIN_MILLIS, Return, Silence,
-    SilentSender,
-};
+pub use progress::{FORGOTTEN_MILLIS, LEASE_MILLIS, NOTED_AGAIN_MILLIS, Return};
+pub use silence::{Absence, Forwarder, LOST_PROBE_MILLIS_MAX, Silence, SilentSender};

@@ -22,6 +22,7 @@ use std::ops::Range;
 use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::awaiting::{Failures, Terms};
 use super::backoff::{
     BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS,
 };
@@ -172,12 +173,16 @@ impl SenderModel {
 
     /// What `faults` mean for traces whose producers keep this reach.
     pub fn outages(self, faults: &Faults, reach_millis: u64) -> Outages {
-        self.derive((faults.earlier.clone(), faults.earlier_break), &faults.recent, reach_millis).0
+        let before = (faults.earlier.clone(), faults.earlier_break);
+        self.derive(before, &faults.recent, &Failures::among(&faults.recent), reach_millis).0
     }
 
     /// Keeps only the outages of the `faults` that were over before `time`, and of the oldest if they are too many.
     /// Forgets those that have no bearing on what entered from then on.
     pub fn settle(self, faults: &mut Faults, time: LogicalTime, reach_millis: u64) {
+        let failures = Failures::among(&faults.recent);
+        let is_declared = self.leave_failed_receivers();
+        faults.forget_held_up(&failures, if is_declared { LogicalTime(u64::MAX) } else { time });
         let Faults { recent, earlier, earlier_break } = faults;
         let newest = recent.iter().map(|it| it.during.end).max().unwrap_or_default();
         let mut excess = recent.len().saturating_sub(FAULTS_MAX);
@@ -191,10 +196,6 @@ impl SenderModel {
             }
             let is_open = match &it.cause {
                 Cause::Failure(failure) => failure.back.is_none(),
-                // It has no effect, and may list thousands of senders.
-                Cause::Silence(it) if it.is_explained && self.leave_failed_receivers() => {
-                    return true;
-                }
                 Cause::Silence(silence) => {
                     silent += usize::from(silence.is_open());
                     silence.is_open() && silent <= OPEN_SILENCES_MAX
@@ -208,7 +209,7 @@ impl SenderModel {
         };
         let settled = Vec::from_iter(recent.extract_if(.., is_settled));
         let before = (std::mem::take(earlier), *earlier_break);
-        let (outages, last_break) = self.derive(before, &settled, reach_millis);
+        let (outages, last_break) = self.derive(before, &settled, &failures, reach_millis);
         let next = recent.iter().find(|it| matches!(it.cause, Cause::Break(_)));
         let next_start = next.map_or(time, |it| it.during.start.min(time));
         *earlier_break = last_break.filter(|it| next_start <= it.caught_up);
@@ -216,17 +217,19 @@ impl SenderModel {
         earlier.forget_before(time, reach_millis);
     }
 
-    /// Adds `faults` to what earlier ones have left.
+    /// Adds `faults` to what earlier ones have left. Their silences are judged by all `failures`.
     fn derive(
         self,
         (mut outages, last_break): (Outages, Option<LastBreak>),
         faults: &[Fault],
+        failures: &Failures,
         reach_millis: u64,
     ) -> (Outages, Option<LastBreak>) {
         outages.patience_millis = Some(self.patience_millis);
         let mut derived = Derived {
             model: self,
             faults,
+            failures,
             reach_millis,
             outages,
             last_break,
@@ -243,6 +246,7 @@ impl SenderModel {
 struct Derived<'a> {
     model: SenderModel,
     faults: &'a [Fault],
+    failures: &'a Failures,
     reach_millis: u64,
     outages: Outages,
     last_break: Option<LastBreak>,
@@ -294,9 +298,14 @@ impl Derived<'_> {
                 self.outages.record_loss(Loss::new(start..time, ended, false));
             }
             Cause::StreamsAway(it) => self.add_streams_away(during, it),
-            Cause::Silence(ref it) if it.is_explained && self.model.leave_failed_receivers() => {}
             Cause::Silence(ref it) => {
-                it.add_to(&mut self.outages, during, self.model.failover_millis, self.reach_millis);
+                let terms = Terms {
+                    failures: self.failures,
+                    failover_millis: self.model.failover_millis,
+                    do_senders_leave: self.model.leave_failed_receivers(),
+                    reach_millis: self.reach_millis,
+                };
+                terms.add(&mut self.outages, during, it);
             }
         }
     }

@@ -144,7 +144,8 @@ fn a_late_sender_is_awaited_between_requests_that_are_far_apart() {
 #[test]
 fn the_status_names_a_silence_only_while_it_marks_traces() {
     let (mut faults, since) = (Faults::default(), LogicalTime(START));
-    faults.record_silence(SilentSender { connection: 1, resource: 1, since, has_moved: false });
+    let slot = Some(StreamId(0));
+    faults.record_silence(SilentSender { connection: 1, since, slot, ..SilentSender::default() });
     let shown = [3_000, 30_000, 700_000].map(|millis| faults.silent_millis(since.plus(millis)));
     assert_eq!(shown, [None, Some(30_000), None]);
 }
@@ -182,16 +183,21 @@ fn a_break_and_the_refusals_in_it_do_not_add_up() {
     assert_eq!(rest_seconds(Some(940_000)), 134, "the refusals came in the minute before");
 }
 
-/// One Collector has died with the receiver's machine. Another comes from a new address once that is back.
+/// One Collector has died with the receiver's machine. Another seems to come from a new address.
 #[test]
 fn an_overdue_collector_that_has_moved_makes_no_trace_wait_for_one_that_has_died() {
-    let (mut faults, since) = (failures(1, 0, Some(START + 10_000)), LogicalTime(START));
+    let (mut faults, since, slot) = (failures(1, 0, None), LogicalTime(START), Some(StreamId(0)));
     let deadline = |it: &Faults| {
         SenderModel::default().outages(it, REACH_MILLIS).deadline(since, REACH_MILLIS)
     };
     let before = deadline(&faults);
-    faults.record_silence(SilentSender { connection: 1, resource: 1, since, has_moved: false });
-    faults.record_overdue(SilentSender { connection: 2, resource: 2, since, has_moved: true });
+    faults.record_silence(SilentSender { connection: 1, since, slot, ..SilentSender::default() });
+    faults.record_overdue(SilentSender {
+        connection: 2,
+        since,
+        has_moved: true,
+        ..Default::default()
+    });
     assert_eq!(deadline(&faults), before);
 }
 

@@ -142,6 +142,7 @@ impl Situation<'_> {
             .or_else(|| self.delay())
             .or_else(|| self.never_had_receiver())
             .or_else(|| readers::verdict(self.readers))
+            .or_else(|| crate::senders::forwarder_verdict(self.progress))
             .unwrap_or_else(|| self.flowing())
     }
 
@@ -448,6 +449,15 @@ mod tests {
                 condition == expected && sentence.contains("Nothing has got through"),
                 "{sentence}"
             );
+        }
+        for (silent, rejected, words) in
+            [(Some(900), None, "from a Collector"), (None, Some(9), "too large")]
+        {
+            let mut progress = with_a_healthy_receiver();
+            progress.senders.forwarder_silent_for = silent.map(Duration::from_secs);
+            progress.senders.rejected_ago = rejected.map(Duration::from_secs);
+            let Verdict { condition, sentence } = verdict(&progress, 1.0);
+            assert!(!condition.is_well() && sentence.contains(words), "{sentence}");
         }
         progress.settings.senders.is_balanced = false;
         progress.receivers[0].report = report;

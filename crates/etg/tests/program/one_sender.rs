@@ -180,6 +180,55 @@ fn a_trace_waits_for_a_steady_sender_that_is_cut_off_before_its_first_span() {
     assert_eq!(output(&world), [(0, 2, true)]);
 }
 
+/// The same from a gateway, which forwards a second resource with it.
+fn forwarded(batch: u64) -> Vec<u8> {
+    [fresh_from("pod", batch), fresh_from("other pod", 99)].concat()
+}
+
+/// The other gateway goes on with the same resources.
+#[test]
+fn a_trace_waits_for_a_silent_gateway_whatever_else_is_heard() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "");
+    let [mut silent, mut other] = [(); 2].map(|()| working_connection(&receiver));
+    let mut deliver = |seconds, mut silent: Option<&mut TcpStream>| {
+        for _ in 0..seconds {
+            silent.iter_mut().for_each(|it| acknowledged(it, &forwarded(1)));
+            acknowledged(&mut other, &forwarded(2));
+            linger(1);
+        }
+    };
+    deliver(16, Some(&mut silent));
+    drop_incoming(&silent);
+    acknowledged(&mut working_connection(&receiver), &from("front", 0, 2));
+    deliver(50, None);
+    assert_eq!(world.await_condition("backlog")["counts"]["traces"], 0);
+    SockRef::from(&silent).detach_filter().unwrap();
+    acknowledged(&mut silent, &forwarded(0));
+    world.await_status("the trace", |it| it["counts"]["traces"] == 1);
+    assert_eq!(output(&world), [(0, 2, true)]);
+}
+
+#[test]
+fn a_gateways_request_that_is_too_large_marks_the_traces_of_its_time() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "");
+    let mut gateway = working_connection(&receiver);
+    for batch in 1..=12 {
+        acknowledged(&mut gateway, &forwarded(batch));
+        linger(1);
+    }
+    let head =
+        "POST /v1/traces HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/x-protobuf";
+    write!(gateway, "{head}\r\ncontent-length: {}\r\n\r\n", u32::MAX).unwrap();
+    gateway.shutdown(Shutdown::Write).unwrap();
+    gateway.read_to_end(&mut Vec::new()).unwrap();
+    acknowledged(&mut working_connection(&receiver), &from("front", 0, 2));
+    let status = world.await_status("the trace", |it| it["counts"]["traces"] == 1);
+    assert_eq!(output(&world), [(0, 1, true)]);
+    assert!(status.to_string().contains("refused as too large"), "{status}");
+}
+
 /// An SDK has only its own process's spans, and pods vanish every day.
 #[test]
 fn a_steady_sdk_that_vanishes_delays_and_marks_only_its_own_traces() {

@@ -22,6 +22,10 @@ pub struct SendersProgress {
     pub retried_late: Option<StreamId>,
     /// For how long a steady sender has been silent, if traces wait or are marked for it.
     pub silent_for: Option<Duration>,
+    /// For how long a forwarder has been silent, for which the log is kept.
+    pub forwarder_silent_for: Option<Duration>,
+    /// How long ago a steady forwarder's request was refused for good, if that is recent.
+    pub rejected_ago: Option<Duration>,
     /// By how much a steady sender is late, if traces wait for it.
     pub late_by: Option<Duration>,
 }

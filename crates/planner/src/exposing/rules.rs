@@ -252,10 +252,9 @@ impl Step<'_> {
     fn lost_with(&self, slot: StreamId, since: LogicalTime) -> Option<&LostReceiver> {
         self.lost.iter().find(|it| {
             let start = it.stuck.start;
-            // While only replies are lost, each retransmission ends a silence, and a new one begins.
-            let is_within = !it.is_slot_taken
-                && it.back.is_none_or(|back| since < back)
-                && (start..start.plus(FIRST_RETRY_MILLIS)).contains(&since);
+            // While only replies are lost, each retransmission ends a silence, and a new one begins, for as long as the failure lasts.
+            let is_within =
+                !it.is_slot_taken && it.back.is_none_or(|back| since < back) && start <= since;
             it.slot == slot && (is_within || start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS)
         })
     }

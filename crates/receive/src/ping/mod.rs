@@ -1,4 +1,4 @@
-//! Asks a Collector that has stopped sending whether it is merely idle.
+//! Asks a forwarder that has stopped sending whether it is merely idle.
 //!
 //! Keep-alive probes are answered by the client's kernel, in small packets. So they are also answered while the Collector is paused, or
 //! while its link loses only large packets. A *ping* is a question that the Collector itself must answer, in order with its requests.
@@ -12,8 +12,10 @@
 //! new connection afterwards, so a pause must be unusual first. A request that crosses the ping is still read and stored. In the middle
 //! of a request nothing is sent, and the rest of that request counts as the answer.
 //!
-//! Only Collectors are pinged. Other clients need not read from an idle connection. Nor need a proxy that forwards a Collector's
-//! `User-Agent`, and it fails a request that crosses the close. So in HTTP/1 a connection is not pinged if its requests show a proxy.
+//! A Collector on HTTP/1 keeps opening and closing connections, so each takes over the [`Rhythm`] of a closed one.
+//!
+//! In HTTP/2 every forwarder is pinged, and in HTTP/1 only a Collector. Other clients need not read from an idle connection. Nor need a proxy that
+//! forwards a Collector's `User-Agent`, and it fails a request that crosses the close. So in HTTP/1 a connection is not pinged if its requests show a proxy.
 
 use std::convert::Infallible;
 use std::sync::Mutex;
@@ -32,6 +34,8 @@ const STEADY_AFTER: Duration = Duration::from_millis(SenderFact::STEADY_MILLIS_M
 const STEADY_FOR: Duration = Duration::from_millis(SenderFact::STEADY_FOR_MILLIS);
 /// In HTTP/1 a pause is unusual if it is so many times the longest recent one.
 const UNUSUAL_FACTOR: u32 = 3;
+/// A sender's pauses are also known after so many requests, as when it has just come from another receiver.
+const KNOWN_AFTER_REQUESTS: u32 = 5;
 /// The longest recent pause shrinks by a second in so many.
 const FADING_DIVISOR: u32 = 64;
 
@@ -39,10 +43,9 @@ const FADING_DIVISOR: u32 = 64;
 const PROXY_HEADERS: [&str; 5] =
     ["via", "forwarded", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
 
-/// Whether the connection may be pinged on which a Collector's request has come with this `head`.
-pub fn is_safe_after(head: &http::request::Parts) -> bool {
-    head.version >= http::Version::HTTP_2
-        || !PROXY_HEADERS.iter().any(|&it| head.headers.contains_key(it))
+/// Whether the request with this `head` says that it has passed a proxy.
+pub fn shows_proxy(head: &http::request::Parts) -> bool {
+    PROXY_HEADERS.iter().any(|&it| head.headers.contains_key(it))
 }
 
 /// What the kernel knows of a connection.
@@ -67,12 +70,33 @@ pub struct Ping {
 
 struct State {
     is_http2: bool,
-    first_request_at: Instant,
-    last_request_at: Instant,
+    rhythm: Rhythm,
     /// Only in HTTP/1, where a slow reply makes a pause that the next request ends at once.
     replied_at: Option<Instant>,
-    longest_pause: Duration,
     stage: Stage,
+}
+
+/// How a sender's requests have followed each other.
+#[derive(Clone, Copy)]
+pub struct Rhythm {
+    first_request_at: Instant,
+    last_request_at: Instant,
+    requests: u32,
+    longest_pause: Duration,
+}
+
+impl Rhythm {
+    /// Adds a request that comes at this `time`.
+    fn add(&mut self, time: Instant) {
+        let pause = time - std::mem::replace(&mut self.last_request_at, time);
+        self.longest_pause = self.longest_pause.saturating_sub(pause / FADING_DIVISOR).max(pause);
+        self.requests = self.requests.saturating_add(1);
+    }
+
+    fn is_known(&self) -> bool {
+        self.requests >= KNOWN_AFTER_REQUESTS
+            || self.last_request_at - self.first_request_at >= STEADY_AFTER
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -84,24 +108,34 @@ enum Stage {
 }
 
 impl Ping {
-    /// A Collector has begun a request.
+    /// A forwarder has begun a request.
     pub fn on_request(&self, is_http2: bool) {
         let (mut state, now) = (self.state.lock().unwrap(), Instant::now());
         let state = state.get_or_insert_with(|| {
-            let (longest_pause, stage) = (Duration::ZERO, Stage::Answered);
             let (first_request_at, last_request_at) = (now, now);
-            Box::new(State {
-                is_http2,
+            let rhythm = Rhythm {
                 first_request_at,
                 last_request_at,
-                replied_at: None,
-                longest_pause,
-                stage,
-            })
+                requests: 0,
+                longest_pause: Duration::ZERO,
+            };
+            Box::new(State { is_http2, rhythm, replied_at: None, stage: Stage::Answered })
         });
-        let pause = now - std::mem::replace(&mut state.last_request_at, now);
-        state.longest_pause = state.longest_pause.saturating_sub(pause / FADING_DIVISOR).max(pause);
+        state.rhythm.add(now);
         state.stage = Stage::Answered;
+    }
+
+    /// What a later connection of its sender can take over.
+    pub fn rhythm(&self) -> Option<Rhythm> {
+        Some(self.state.lock().unwrap().as_ref()?.rhythm)
+    }
+
+    /// Its first request has followed those of an `earlier` connection.
+    pub fn take_over(&self, mut earlier: Rhythm) {
+        if let Some(state) = self.state.lock().unwrap().as_mut() {
+            earlier.add(state.rhythm.last_request_at);
+            state.rhythm = earlier;
+        }
     }
 
     /// A request in HTTP/1 is answered, so nothing more of it is awaited.
@@ -132,12 +166,11 @@ impl Ping {
         }
         let is_unusual = !awaits_reply
             && state.replied_at.is_none_or(|it| it.elapsed() >= PAUSE_MIN)
-            && traffic.pause >= UNUSUAL_FACTOR * state.longest_pause;
+            && traffic.pause >= UNUSUAL_FACTOR * state.rhythm.longest_pause;
         let is_due = traffic.is_reachable
             && traffic.pause >= PAUSE_MIN
-            && state.last_request_at.elapsed() < STEADY_FOR
-            && (state.is_http2
-                || is_unusual && state.last_request_at - state.first_request_at >= STEADY_AFTER);
+            && state.rhythm.last_request_at.elapsed() < STEADY_FOR
+            && (state.is_http2 || is_unusual && state.rhythm.is_known());
         state.stage = if is_due { Stage::Due(traffic.bytes_received) } else { Stage::Answered };
         if is_due {
             self.due.notify_one();

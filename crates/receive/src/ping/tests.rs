@@ -78,6 +78,20 @@ async fn nor_does_the_pause_in_which_it_waits_for_a_slow_reply() {
     assert!(is_pinged(false));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_collector_that_keeps_replacing_its_connections_is_pinged_on_the_newest() {
+    let mut ping = Ping::default();
+    for _ in 0..50 {
+        let earlier = std::mem::take(&mut ping);
+        ping.on_request(false);
+        earlier.rhythm().into_iter().for_each(|it| ping.take_over(it));
+        advance(STEP).await;
+    }
+    let (pause, round_trip) = (PAUSE_MIN, Duration::ZERO);
+    ping.look(Traffic { bytes_received: 1, pause, round_trip, is_reachable: true }, false);
+    assert!(ping.due().now_or_never().is_some());
+}
+
 const AGENT: &str = "otelcol/0.165.0 (linux/amd64)";
 const BODY: &str = r#"{"resourceSpans":[{"scopeSpans":[{"spans":[{"traceId":"01010101010101010101010101010101","spanId":"0101010101010101"}]}]}]}"#;
 
@@ -153,8 +167,8 @@ async fn one_on_http1_is_silent_in_an_upload_or_until_it_closes_and_a_request_th
         }
         assert!(!connection.is_ended_by_us());
         if let Some(state) = connection.ping.state.lock().unwrap().as_mut() {
-            state.first_request_at -= STEADY_AFTER;
-            state.longest_pause = Duration::ZERO;
+            state.rhythm.first_request_at -= STEADY_AFTER;
+            state.rhythm.longest_pause = Duration::ZERO;
         }
         until_silent_is(true, &connection).await;
         socket.write_all(rest).await.unwrap();

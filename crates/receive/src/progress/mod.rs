@@ -7,21 +7,26 @@
 //!   that, as with a wrong clock, their age must stay the same for a minute. That age is then its usual one, also if the sender pauses.
 //! - It is *late* if it advances to newer spans that are much older than usual, and that it already had when it sent the request
 //!   before. So long batches are never late, and neither are old spans among fresh ones.
-//! - If it has just been steady, one such request counts after a pause, as the next may be long in coming too. Not so with an SDK, which sends a
-//!   few old spans whenever its process wakes from a suspension.
+//! - If it has just been steady, one such request counts after a pause, as the next may be long in coming too. Not so for a single process, which
+//!   sends a few old spans whenever it wakes from a suspension, nor if newer spans of that resource have come, as before a copy.
 //! - If it mixes old requests with fresh ones, as when its hosts' clocks differ, only the fresh ones count. A queue delays those too.
 //! - It has *rewound* if it keeps sending spans that are older than those it has delivered. No queue does that.
+//!
+//! A queue can also show by its [`trend`] alone.
 //!
 //! For example, a Collector's requests are usually 0.2 s old. From 100 s on its link carries only half of them. At 112 s they are 6 s
 //! old, and it is noted as late twice a second. If its clock is set back by 6 s instead, it has rewound.
 
-use std::collections::{HashMap, HashSet};
-use std::net::IpAddr;
+mod trend;
+
+use std::collections::HashMap;
 use std::time::{Duration, SystemTime};
 
-use etg_core::{ConnectionId, Notice, ResourceId, SenderAddress, SenderFact, SenderId};
+use etg_core::{ConnectionId, ForwarderLink, Notice, SenderAddress, SenderFact, SenderId};
 use etg_senders::LOSS_MILLIS_MIN;
 use tokio::time::Instant;
+
+use self::trend::{Request, Trend};
 
 const LATE_MILLIS_MIN: i64 = SenderFact::LATE_MILLIS_MIN;
 const PAUSE_MILLIS_MAX: i64 = SenderFact::PAUSE_MILLIS_MAX as i64;
@@ -46,8 +51,6 @@ const LATE_EVERY_MILLIS: i64 = 500;
 const LATE_PER_SECOND_MAX: u32 = 64;
 /// So many senders are followed, in about 4 MB. Connections may take all places, and resources half of them.
 const SENDERS_MAX: usize = 16 << 10;
-/// So many Collectors are noted in each period.
-const COLLECTORS_MAX: usize = 1 << 10;
 const FORGOTTEN_AFTER_MILLIS: i64 = 60_000;
 
 /// One request. All times are milliseconds on the receiver's wall clock, or on that of the spans' host.
@@ -90,7 +93,8 @@ struct Track {
     steady_at: i64,
     steady_noted_at: i64,
     late_noted_at: i64,
-    is_sdk: bool,
+    /// Whether one late request proves nothing, even after a pause.
+    needs_three: bool,
 }
 
 impl Track {
@@ -107,13 +111,12 @@ impl Track {
             steady_at: i64::MIN,
             steady_noted_at: i64::MIN,
             late_noted_at: i64::MIN,
-            is_sdk: false,
+            needs_three: false,
         }
     }
 
     fn median(&self, value: impl Fn(Sample) -> i64) -> i64 {
-        let [a, b, c] = self.recent.map(value);
-        a.min(b).max(a.max(b).min(c))
+        median(self.recent.map(value))
     }
 
     fn usual_age_at(&self, now: i64) -> Option<i64> {
@@ -157,7 +160,7 @@ impl Track {
         self.steady_at = if is_steady { now } else { self.steady_at };
         let is_last_late = previous_at - SenderFact::STEADY_FOR_MILLIS as i64 <= self.steady_at
             && gap_millis <= PAUSE_MILLIS_MAX
-            && !self.is_sdk
+            && !self.needs_three
             && is_sparse
             && is_newest
             && now - gap_millis - ended_at > late_from;
@@ -223,6 +226,29 @@ impl Track {
     }
 }
 
+fn median([a, b, c]: [i64; 3]) -> i64 {
+    a.min(b).max(a.max(b).min(c))
+}
+
+/// What is known of the client that has sent a request.
+#[derive(Clone, Copy, Default)]
+pub struct Client {
+    /// By its `User-Agent`.
+    pub is_sdk: bool,
+    pub is_collector: bool,
+    /// Whether its connection has carried several resources.
+    pub has_several_resources: bool,
+    pub link: Option<ForwarderLink>,
+}
+
+/// Whose requests a [`Trend`] follows.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Followed {
+    Connection(ConnectionId),
+    /// The Collectors, or else the other forwarders, that have pools of connections at this address.
+    Pools(SenderAddress, bool),
+}
+
 /// All senders of one receiver.
 #[derive(Default)]
 pub struct Progress {
@@ -233,11 +259,8 @@ pub struct Progress {
     /// That fact, until a fresh request shows that the traffic is live.
     predates: Option<SenderFact>,
     tracks: HashMap<SenderId, Track>,
+    trends: HashMap<Followed, Trend>,
     pruned_at: i64,
-    /// When the present period began, and the Collectors that have been noted in it.
-    collectors: (i64, HashSet<IpAddr>),
-    /// How many of their connections have been noted in it.
-    noted_connections: usize,
     /// The present second, how many senders were noted as late in it, and the latest of them by its own usual age.
     late: (i64, u32, i64),
     long_timeout: Repeated,
@@ -272,46 +295,43 @@ impl Progress {
         self.long_timeout.has_occurred = true;
     }
 
-    /// A Collector at `address` has sent a request that begins with `resource`. Returns the fact to store with it, if one is due.
-    pub fn on_collector(&mut self, address: IpAddr, resource: ResourceId) -> Option<SenderFact> {
-        let now = self.started?.0.elapsed().as_millis() as i64;
-        let (began_at, noted) = &mut self.collectors;
-        if now - *began_at >= SenderFact::COLLECTOR_EVERY_MILLIS as i64 {
-            *began_at = now;
-            noted.clear();
-            self.noted_connections = 0;
-        }
-        (noted.len() < COLLECTORS_MAX && noted.insert(address))
-            .then(|| SenderFact::Collector(SenderAddress::of(address), resource))
+    /// The time on the receiver's wall clock, once it follows senders.
+    fn now(&self) -> Option<i64> {
+        self.started.map(|(started, at)| at + started.elapsed().as_millis() as i64)
     }
 
-    /// That request has come on this `connection`, which was last `noted`, or else opened, at this time. Returns a further fact if one is due.
-    pub fn on_collector_connection(
-        &mut self,
-        (address, connection): (IpAddr, ConnectionId),
-        resource: ResourceId,
-        noted_at: Instant,
-    ) -> Option<SenderFact> {
-        let is_due = noted_at.elapsed()
-            >= Duration::from_millis(SenderFact::COLLECTOR_EVERY_MILLIS)
-            && self.started.is_some()
-            && self.noted_connections < COLLECTORS_MAX;
-        self.noted_connections += usize::from(is_due);
-        let address = SenderAddress::of(address);
-        is_due.then_some(SenderFact::CollectorConnection(address, connection, resource))
+    /// The age of a request whose newest span `ended_at` this time, or 0 if that is in the future.
+    pub fn age_millis(&self, ended_at: u64) -> Option<u32> {
+        Some((self.now()? - ended_at as i64).clamp(0, u32::MAX.into()) as u32)
     }
 
     /// Takes in a request of these `senders` whose newest span `ended_at` this time, and returns the facts to store with it.
-    pub fn add(&mut self, senders: [SenderId; 2], ended_at: u64, is_sdk: bool) -> Vec<SenderFact> {
-        let Some((started, started_at)) = self.started else { return Vec::new() };
-        let now = started_at + started.elapsed().as_millis() as i64;
+    pub fn add(
+        &mut self,
+        senders: [SenderId; 2],
+        ended_at: u64,
+        client: Client,
+    ) -> Vec<SenderFact> {
+        let Some(((_, started_at), now)) = self.started.zip(self.now()) else { return Vec::new() };
         if now - self.pruned_at >= FORGOTTEN_AFTER_MILLIS / 4 {
             self.tracks.retain(|_, it| now - it.arrived_at < FORGOTTEN_AFTER_MILLIS);
+            self.trends.retain(|_, it| now - it.arrived_at() < FORGOTTEN_AFTER_MILLIS);
             self.pruned_at = now;
         }
-        let mut facts = Vec::from_iter(
-            senders.into_iter().filter_map(|it| self.follow(it, is_sdk, ended_at as i64, now)),
-        );
+        let of_resource = senders.iter().find(|it| matches!(it, SenderId::Resource(_)));
+        let may_be_copy = of_resource
+            .and_then(|it| self.tracks.get(it))
+            .is_some_and(|it| (ended_at as i64) < it.newest_end);
+        let mut facts = Vec::from_iter(senders.into_iter().filter_map(|sender| {
+            let is_one_of_many =
+                client.has_several_resources && matches!(sender, SenderId::Resource(_));
+            self.follow(
+                sender,
+                client.is_sdk || is_one_of_many || may_be_copy,
+                ended_at as i64,
+                now,
+            )
+        }));
         let well_before_start = (started_at as u64).saturating_sub(LOSS_MILLIS_MIN);
         if let Some(log_made_at) =
             self.log_made_at.take_if(|it| (*it..well_before_start).contains(&ended_at))
@@ -326,10 +346,42 @@ impl Progress {
         facts
     }
 
+    /// Takes in a request on `connection` whose newest span `ended_at` this time, and whose `upload` took this long. Returns the fact about
+    /// its sender's queue, if one is due.
+    pub fn follow_trends(
+        &mut self,
+        (connection, client): (ConnectionId, Client),
+        ended_at: u64,
+        upload: Duration,
+    ) -> Option<SenderFact> {
+        let now = self.now().filter(|_| !client.is_sdk)?;
+        let request = Request {
+            ended_at: ended_at as i64,
+            began_at: now - upload.as_millis() as i64,
+            arrived_at: now,
+        };
+        let pools = client
+            .link
+            .filter(|it| !it.is_sole)
+            .map(|it| Followed::Pools(it.address, client.is_collector));
+        let facts = [Some(Followed::Connection(connection)), pools].map(|followed| {
+            let has_room = self.trends.len() < SENDERS_MAX / 2;
+            match self.trends.get_mut(&followed?) {
+                Some(trend) => trend.add(request, client.link.is_some()),
+                None => {
+                    self.trends.extend(has_room.then_some((followed?, Trend::new(request))));
+                    None
+                }
+            }
+        });
+        let fact @ SenderFact::Behind { millis, .. } = facts[0].or(facts[1])? else { return None };
+        self.has_room_for_late(millis.into(), now).then_some(fact)
+    }
+
     fn follow(
         &mut self,
         sender: SenderId,
-        is_sdk: bool,
+        needs_three: bool,
         ended_at: i64,
         now: i64,
     ) -> Option<SenderFact> {
@@ -342,17 +394,22 @@ impl Progress {
             }
             return None;
         };
-        track.is_sdk = is_sdk;
+        track.needs_three = needs_three;
         let fact = track.add(sender, ended_at, now)?;
         let SenderFact::Late { age_millis, .. } = fact else { return Some(fact) };
         let millis = track.usual_age_at(now).map_or(0, |it| age_millis - it);
+        self.has_room_for_late(millis, now).then_some(fact)
+    }
+
+    /// Whether a sender can be noted `now` that is so many `millis` late, and counts it.
+    fn has_room_for_late(&mut self, millis: i64, now: i64) -> bool {
         if self.late.0 != now / 1_000 {
             self.late = (now / 1_000, 0, 0);
         }
         let (_, count, latest_millis) = &mut self.late;
         let is_noted = *count < LATE_PER_SECOND_MAX || millis > *latest_millis;
         (*count, *latest_millis) = (*count + 1, millis.max(*latest_millis));
-        is_noted.then_some(fact)
+        is_noted
     }
 }
 

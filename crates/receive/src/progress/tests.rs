@@ -27,7 +27,7 @@ fn late(facts: &[(i64, SenderFact)]) -> Vec<i64> {
 }
 
 /// Numbers below `limit` that look random.
-fn scattered(at: i64, limit: i64) -> i64 {
+pub fn scattered(at: i64, limit: i64) -> i64 {
     ((at as u64)
         .wrapping_mul(0x9e37_79b9_7f4a_7c15)
         .rotate_left(23)
@@ -118,7 +118,7 @@ async fn only_live_traffic_with_a_span_from_after_the_log_was_made_predates_a_re
         let mut progress = Progress::default();
         progress.start(at(1_000), Some(at(900)));
         let senders = [SenderId::Connection(ConnectionId(1)), SENDER];
-        ends.map(|it| progress.add(senders, it * 1_000, false)).concat()
+        ends.map(|it| progress.add(senders, it * 1_000, Client::default())).concat()
     };
     assert_eq!(
         predates([950, 1_000]),
@@ -133,8 +133,9 @@ async fn only_live_traffic_with_a_span_from_after_the_log_was_made_predates_a_re
 async fn a_connection_for_which_there_is_no_room_is_noted() {
     let mut progress = Progress::default();
     progress.start(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000), None);
-    let mut add =
-        |id| progress.add([SenderId::Connection(ConnectionId(id)), SENDER], 1_000_000, false);
+    let mut add = |id| {
+        progress.add([SenderId::Connection(ConnectionId(id)), SENDER], 1_000_000, Client::default())
+    };
     assert!((1..SENDERS_MAX as u32).all(|id| add(id).is_empty()));
     assert_eq!(add(0), [SenderFact::TooManyConnections]);
 }
@@ -192,23 +193,11 @@ fn scattered_clocks_make_no_steady_sender_late_even_when_the_fastest_leaves() {
     assert!(!late(&facts).iter().any(|it| known_during.contains(it)), "{facts:?}");
 }
 
-#[tokio::test(start_paused = true)]
-async fn each_collector_is_noted_every_two_seconds() {
-    let (mut progress, mut noted) = (Progress::default(), Vec::new());
-    progress.start(SystemTime::UNIX_EPOCH, None);
-    for step in 0..50 {
-        let address = IpAddr::from([10, 0, 0, step % 2]);
-        noted.extend(progress.on_collector(address, ResourceId(1)).map(|_| step));
-        tokio::time::advance(Duration::from_millis(100)).await;
-    }
-    assert_eq!(noted, [0, 1, 20, 21, 40, 41]);
-}
-
 /// Its requests are 5 s apart, and from the spans of 60 s on each takes 20 s longer on its way.
 #[test]
 fn a_steady_sender_whose_delay_begins_suddenly_is_late_from_its_first_old_request_on() {
     for (is_sdk, expected) in [(false, [80, 85, 90]), (true, [95, 100, 105])] {
-        let mut track = Track { is_sdk, ..Track::new(START, START) };
+        let mut track = Track { needs_three: is_sdk, ..Track::new(START, START) };
         let mut add = |ended: i64| {
             let at = ended + if ended < 60_000 { 0 } else { 20_000 };
             Some((at / 1_000, track.add(SENDER, START + ended, START + at)?))
@@ -233,4 +222,52 @@ fn a_collector_that_keeps_being_suspended_is_late_only_once() {
         }
     }
     assert_eq!(late_gaps, [1_000]);
+}
+
+/// Two processes export every 5 s through one connection. One sleeps from 30 s to 60 s, and then sends what it had queued.
+#[tokio::test(start_paused = true)]
+async fn a_process_that_wakes_behind_a_collector_is_not_late() {
+    let (mut progress, mut facts) = (Progress::default(), Vec::new());
+    progress.start(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000), None);
+    let client = Client { is_collector: true, has_several_resources: true, ..Client::default() };
+    for second in (0..100).step_by(5) {
+        let laptop =
+            (!(31..60).contains(&second)).then_some((2, if second == 60 { 31 } else { second }));
+        for (resource, ended) in [(1, second)].into_iter().chain(laptop) {
+            let senders =
+                [SenderId::Connection(ConnectionId(1)), SenderId::Resource(ResourceId(resource))];
+            facts.extend(
+                progress
+                    .add(senders, 1_000 * (1_000 + ended), client)
+                    .into_iter()
+                    .map(|it| (0, it)),
+            );
+        }
+        tokio::time::advance(Duration::from_secs(5)).await;
+    }
+    assert!(!steady(&facts).is_empty() && late(&facts).is_empty(), "{facts:?}");
+}
+
+/// A connection has been steady, and pauses. It then brings the copy of a request whose sender has gone on since.
+#[tokio::test(start_paused = true)]
+async fn one_copy_on_another_connection_makes_no_sender_late() {
+    let (mut progress, mut facts) = (Progress::default(), Vec::new());
+    progress.start(SystemTime::UNIX_EPOCH + Duration::from_secs(1_000), None);
+    for second in 0..60 {
+        let other = match second {
+            ..20 => Some((2, 2, second)),
+            50 => Some((2, 1, 30)),
+            _ => None,
+        };
+        for (connection, resource, ended) in [(1, 1, second)].into_iter().chain(other) {
+            let senders = [
+                SenderId::Connection(ConnectionId(connection)),
+                SenderId::Resource(ResourceId(resource)),
+            ];
+            let new = progress.add(senders, 1_000 * (1_000 + ended), Client::default());
+            facts.extend(new.into_iter().map(|it| (0, it)));
+        }
+        tokio::time::advance(Duration::from_secs(1)).await;
+    }
+    assert!(!steady(&facts).is_empty() && late(&facts).is_empty(), "{facts:?}");
 }

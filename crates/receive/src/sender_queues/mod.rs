@@ -48,7 +48,7 @@ pub use self::faults::Reading;
 pub use self::lag::GROWTH_MILLIS_MIN;
 use self::lag::{Sample, millis};
 pub use self::saturation::APPEND_DELAY_MIN;
-use self::saturation::{IN_FLIGHT_MAX, QUIET_MAX, Saturation, TROUBLE_MIN};
+use self::saturation::{IN_FLIGHT_MAX, QUIET_MAX, Saturation, TIMEOUT_MIN, TROUBLE_MIN};
 pub use self::senders::Pace;
 use self::senders::Senders;
 #[cfg(test)]
@@ -60,6 +60,8 @@ pub struct InFlight<'a> {
     of_sender: &'a AtomicU32,
     queues: &'a SenderQueues,
     began_at: Instant,
+    /// Whether it has succeeded.
+    pub is_accepted: bool,
 }
 
 impl Drop for InFlight<'_> {
@@ -67,7 +69,7 @@ impl Drop for InFlight<'_> {
         if self.of_sender.fetch_sub(1, Relaxed) == IN_FLIGHT_MAX {
             self.queues.full_senders.fetch_sub(1, Relaxed);
         }
-        if self.began_at.elapsed() >= TROUBLE_MIN {
+        if self.began_at.elapsed() >= if self.is_accepted { TIMEOUT_MIN } else { TROUBLE_MIN } {
             self.queues.on_trouble();
         }
     }
@@ -110,14 +112,34 @@ struct Backlog {
     due_at: Instant,
     /// When they did come.
     advanced_at: Instant,
-    /// When its sender last sent a request, or could not.
+    /// When its sender last sent a request or got an answer, or could not.
     heard_at: Instant,
+    /// How long the upload of its last request took, as the next may.
+    upload: Duration,
+    /// Whether it has had an answer since that request.
+    is_answered: bool,
     /// See [`Finding::Backlog`].
     owed: Duration,
     /// The track of its sender's group has shown a backlog in the same request.
     is_of_group: bool,
     /// Its track is that of an open connection or of a group, so the sender's next request would count in it.
     is_followed: bool,
+}
+
+impl Backlog {
+    /// That of a request which was `queued_for` so long, and has just had this `upload`.
+    fn new(queued_for: Duration, owed: Duration, upload: Range<Instant>) -> Option<Self> {
+        Some(Self {
+            due_at: upload.end.checked_sub(queued_for)?,
+            advanced_at: upload.end,
+            heard_at: upload.end,
+            upload: upload.end - upload.start,
+            is_answered: false,
+            owed,
+            is_of_group: false,
+            is_followed: true,
+        })
+    }
 }
 
 #[derive(Default)]
@@ -177,7 +199,7 @@ impl SenderQueues {
         if of_sender.fetch_add(1, Relaxed) + 1 == IN_FLIGHT_MAX {
             self.full_senders.fetch_add(1, Relaxed);
         }
-        InFlight { of_sender, queues: self, began_at: Instant::now() }
+        InFlight { of_sender, queues: self, began_at: Instant::now(), is_accepted: false }
     }
 
     /// A request that `began_at` this time has arrived whole. It has these `resources`, and its spans have these `ends`.
@@ -219,19 +241,13 @@ impl SenderQueues {
             let known = state.backlogs.remove(&track.id);
             let backlog = match track.on_request(began_at, sample, known.is_some(), surroundings) {
                 Finding::NoBacklog => None,
-                Finding::NoProgress => known.map(|it| Backlog { heard_at: now, ..it }),
+                Finding::NoProgress => {
+                    known.map(|it| Backlog { heard_at: now, is_answered: false, ..it })
+                }
                 Finding::Backlog { queued_for, owed, exceeds_debt } => {
                     standing.is_behind |= !owed.is_zero();
                     standing.unawaited = standing.unawaited.max(exceeds_debt.then_some(queued_for));
-                    let due_at = now.checked_sub(queued_for);
-                    due_at.map(|due_at| Backlog {
-                        due_at,
-                        advanced_at: now,
-                        heard_at: now,
-                        owed,
-                        is_of_group: false,
-                        is_followed: true,
-                    })
+                    Backlog::new(queued_for, owed, began_at..now)
                 }
             };
             state.backlogs.extend(backlog.map(|it| (track.id, it)));
@@ -262,8 +278,14 @@ impl SenderQueues {
 
     /// The log has answered a request with these `resources`, whose `upload` took this time.
     pub fn on_answer(&self, pace: &Pace, upload: Range<Instant>, resources: &[ResourceId]) {
-        self.state.lock().unwrap().senders.for_each_track(pace, resources, |track| {
-            track.iter_mut().for_each(|it| it.on_answer(&upload, Instant::now()));
+        let (State { senders, backlogs, .. }, now) =
+            (&mut *self.state.lock().unwrap(), Instant::now());
+        senders.for_each_track(pace, resources, |track| {
+            let Some(track) = track else { return };
+            track.on_answer(&upload, now);
+            for id in track.ids() {
+                backlogs.entry(id).and_modify(|it| (it.heard_at, it.is_answered) = (now, true));
+            }
         });
     }
 
@@ -315,6 +337,7 @@ impl SenderQueues {
     /// The receiver's link is holding requests up, so that some may fail.
     pub fn on_impaired_link(&self) {
         self.on_delay(TROUBLE_MIN);
+        self.on_trouble();
     }
 
     /// Senders may now fall silent because of this receiver, although they have queues.
@@ -359,7 +382,10 @@ impl SenderQueues {
         let is_troubled = state.saturation.is_troubled(now);
         state.backlogs.retain(|_, it| {
             let may_be_resting = is_troubled && (it.is_followed || !it.is_of_group);
-            now - it.advanced_at < QUIET_MAX && (may_be_resting || now - it.heard_at < TROUBLE_MIN)
+            now - it.advanced_at < QUIET_MAX
+                && (may_be_resting
+                    || is_overdue && !it.is_answered
+                    || now - it.heard_at < TROUBLE_MIN + 2 * it.upload)
         });
         // An old debt keeps a backlog waited for, but begins no wait and lengthens none.
         let debt = match state.saturation.is_saturated || is_troubled {

@@ -5,12 +5,12 @@
 //! acknowledgement is, since that sender's rate is then set by how long those take.
 //!
 //! A sender whose request has failed rests, so its silence does not show that its queue is empty. But a request can only have failed if
-//! the receiver was in *trouble*: it has refused one, taken seconds for one, or has been paused or busy for seconds. A drain counts
-//! too, as it makes senders take their queues elsewhere.
+//! the receiver was in *trouble*: it has refused one, has taken 5 s for one, has seen one cancelled, or has been paused or busy for seconds.
+//! A drain counts too, as it makes senders take their queues elsewhere.
 
 use std::time::Duration;
 
-use etg_senders::SENDER_TIMEOUT_MILLIS;
+use etg_senders::{LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS};
 use tokio::time::Instant;
 
 /// The receiver is saturated if its thread works for this share of the time.
@@ -22,6 +22,8 @@ pub const IN_FLIGHT_MAX: u32 = 10;
 pub const REPAYING_DIVISOR: u32 = 4;
 /// No sender gives a request up sooner, or pauses for longer while it has a backlog and no failure.
 pub const TROUBLE_MIN: Duration = Duration::from_secs(2);
+/// A sender that rests for seconds after a failure gives no request up sooner.
+pub const TIMEOUT_MIN: Duration = Duration::from_millis(LOSS_MILLIS_MIN);
 /// This outlasts a sender's timeout and its first rest.
 pub const QUIET_MAX: Duration = Duration::from_secs(15);
 /// Looks that are further apart show a pause, or a thread that is kept from running.
@@ -39,7 +41,7 @@ pub struct Saturation {
     looked: Option<(Instant, Duration)>,
     /// When a look last followed a long pause.
     woke_at: Option<Instant>,
-    /// Since when every look has been late, or has found the thread busy or a request overdue.
+    /// Since when every look has been late, or has found the thread busy.
     stuck_since: Option<Instant>,
     troubled_at: Option<Instant>,
 }
@@ -62,7 +64,7 @@ impl Saturation {
     /// The receiver has just held a request up for this `time`, and may do so for as long again.
     pub fn on_delay(&mut self, now: Instant, time: Duration) {
         self.saturated_until = Some(now + time).max(self.saturated_until);
-        if time >= TROUBLE_MIN {
+        if time >= TIMEOUT_MIN {
             self.on_trouble(now);
         }
     }
@@ -79,8 +81,9 @@ impl Saturation {
         let Some((last, worked_before)) = self.looked.replace((now, worked)) else { return };
         let period = now - last;
         let is_busy = worked.saturating_sub(worked_before) >= period.mul_f64(BUSY_SHARE_MIN);
-        let is_stuck = is_busy || is_overdue || period > LOOK_INTERVAL_MAX;
-        self.is_saturated = is_stuck || has_full_sender || self.saturated_until > Some(last);
+        let is_stuck = is_busy || period > LOOK_INTERVAL_MAX;
+        self.is_saturated =
+            is_stuck || is_overdue || has_full_sender || self.saturated_until > Some(last);
         self.debt = match self.is_saturated {
             true => self.debt + period,
             false => self.debt.saturating_sub(period / REPAYING_DIVISOR),

@@ -68,6 +68,29 @@ async fn a_sender_that_falls_silent_is_awaited_only_if_its_request_may_have_fail
     }
 }
 
+/// A connection is 5 s behind at 10 s, and then idle. Another client's request has just taken 3 s.
+#[tokio::test(start_paused = true)]
+async fn a_slow_request_prolongs_the_wait_for_a_queue_only_if_it_has_failed() {
+    for (is_accepted, is_held) in [(true, false), (false, true)] {
+        let (queues, [pace, other]) = (SenderQueues::default(), <[Pace; 2]>::default());
+        let mut slow = None;
+        for step in 0..70 {
+            tokio::time::advance(Duration::from_millis(STEP_MILLIS)).await;
+            let count = if step < 50 { IN_FLIGHT_MAX } else { 0 };
+            let _requests = Vec::from_iter((0..count).map(|_| queues.begin(&pace, false)));
+            if step < 50 {
+                queues.on_request(&pace, Instant::now(), &[], step * STEP_MILLIS / 2);
+            }
+            slow = (35..50)
+                .contains(&step)
+                .then(|| slow.take().unwrap_or_else(|| queues.begin(&other, false)));
+            slow.iter_mut().for_each(|it| it.is_accepted = is_accepted);
+            queues.look(Duration::ZERO, false);
+        }
+        assert_eq!(queues.has_queue(), is_held);
+    }
+}
+
 /// The sender is 10 s behind at 20 s, and has caught up at 24 s. Its first resource and its first connection have left by then.
 #[tokio::test(start_paused = true)]
 async fn a_queue_that_has_drained_is_not_awaited_for_a_resource_or_a_connection_that_has_left() {
