@@ -1001,3 +1001,16 @@ file=export/src/otlp/progress.rs plant lost-pieces-are-not-mended 'a_trace_becom
 suite=etg_query
 file=query/src/index/storage/merge.rs plant expired-rows-are-uncounted-twice a_row_that_has_expired_and_is_then_removed \
     'keeps_all_rows || it.row < first_row' 'it.row < first_row'
+
+suite=seeds
+file=senders/src/awaiting.rs
+plant rc1-another-gateway-ends-a-silence gateways_lose_no_span \
+    '!is_due || it.has_moved || it.forwarder.is_some()' '!is_due || it.has_moved'
+plant rc3-any-failure-explains-a-silence gateways_lose_no_span \
+    'self.failures.lost_with(&sender).filter(|_| may_be_lost)' 'self.failures.0.first().map(|it| it.0.minus(LOST_MACHINE_MILLIS))'
+file=receive/src/evidence.rs plant rc8-a-drain-ends-a-silence gateways_lose_no_span \
+    'millis > LOST_PROBE_MILLIS_MAX' 'false'
+file=planner/src/senders.rs plant rv2-copies-are-lateness gateways_lose_no_span \
+    'is_plausible(it) && !are_copies(it)' 'is_plausible(it)'
+file=senders/src/progress.rs plant rv4-holds-on-the-log-chain gateways_lose_no_span \
+    'self.record(OutageKind::Stranded, during)' 'self.unite(Outage::new(OutageKind::Stranded, during))'

@@ -154,6 +154,12 @@ fn a_shipped_collector_loses_no_span_in_a_crash_loop() {
     assert!(records.iter().all(|it| it.counts.traces > 0 && it.log.dropped.is_empty()));
 }
 
+#[test]
+fn gateways_lose_no_span_and_cause_no_needless_wait() {
+    const GATEWAYS: usize = 56;
+    checked_seeds((Twist::first_seed(GATEWAYS, Kind::Receivers)..).take(60));
+}
+
 /// One seed of each twist, with one kind and one weather after another.
 #[test]
 fn promises_hold_with_each_twist() {

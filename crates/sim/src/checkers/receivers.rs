@@ -185,6 +185,8 @@ fn the_log_is_trimmed(evidence: &Evidence) -> Result<(), String> {
     evidence.log.segments.iter().try_for_each(|(id, segment)| {
         let from = segment.created.max(evidence.faults_end);
         let due = from + evidence.scenario.trimmed_within(evidence.log, from);
+        let age_max = evidence.scenario.limits.log_age_max;
+        let due = age_max.map_or(due, |age| due.min(segment.created + age));
         ensure(segment.trimmed.is_some_and(|trimmed| trimmed <= due), || {
             let (created, trimmed) = (segment.created, segment.trimmed);
             format!("the segment {id:?} of {created:?} was due at {due:?}, and went at {trimmed:?}")

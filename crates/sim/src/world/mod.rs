@@ -20,5 +20,5 @@ pub use self::sdk::{
     Arrival, Habit, Lack, Reconfiguration, Role, SdkSpan, SdkTraffic, WALL_CLOCK_MILLIS, lacks,
     settings_of, trace_id,
 };
-pub use self::senders::{BACKOFF_MAX, Sender, TRY_TIMEOUT};
+pub use self::senders::{Agent, BACKOFF_MAX, Client, Sender, TRY_TIMEOUT};
 pub use self::stream::{Lines, Stream};
