@@ -34,7 +34,7 @@ impl Version {
     pub const V14: Self = Self(14);
     /// The first that covers only formats.
     pub const V15: Self = Self(15);
-    /// The first that rises only once no older process is left that may still run.
+    /// The first that rises only once no older process is left that may still run, and whose nodes always have a secret.
     pub const V16: Self = Self(16);
 
     /// The oldest that this release reads.

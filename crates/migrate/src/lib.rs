@@ -99,7 +99,8 @@ pub async fn migrate(
         old.is_unchanged().await?,
         "{from} has changed meanwhile; stop all its nodes, delete {to}, and run this again"
     );
-    store.conclude_migration(&Manifest { migrated: Some(migrated), ..manifest }).await?;
+    let (migrated, node_secret) = (Some(migrated), Manifest::draw_node_secret()?);
+    store.conclude_migration(&Manifest { migrated, node_secret, ..manifest }).await?;
     let (version, given_up_parts, has_ended) =
         (old.version, copied.given_up_parts, handover.has_ended);
     Ok(Outcome { version, settings, output: last.output, requests, given_up_parts, has_ended })

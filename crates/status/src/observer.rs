@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use etg_core::Version;
 use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, OTHER_PROTOCOL, Remote, Tls};
 use etg_store::{Manifest, Store};
@@ -55,6 +56,8 @@ pub struct Observer {
 }
 
 struct State {
+    /// The newest that was read, which has the nodes' secret.
+    manifest: Manifest,
     credentials: Credentials,
     remotes: BTreeMap<String, Arc<dyn Node>>,
     addresses: Addresses,
@@ -75,6 +78,7 @@ impl Observer {
         let (remotes, addresses, collectors, pings, last, compared_at, info) = Default::default();
         let credentials = Addresses::default().credentials(&manifest, tls.clone());
         let state = Mutex::new(State {
+            manifest: manifest.clone(),
             credentials,
             remotes,
             addresses,
@@ -132,7 +136,9 @@ impl Observer {
         if !best_overview(&assemblers).is_some_and(|overview| overview.is_planning) {
             let read = timeout(STORE_TIMEOUT, self.store.cluster_info::<ClusterInfo>()).await;
             (is_store_silent, info) = (read.is_err(), read.ok().and_then(Result::ok).flatten());
-            if info.as_ref().is_some_and(|info| self.set_addresses(state, &info.addresses)) {
+            let has_moved =
+                info.as_ref().is_some_and(|it| self.set_addresses(state, &it.addresses));
+            if !is_store_silent && self.follow_upgrade(state).await || has_moved {
                 assemblers = state.ask_assemblers().await;
             }
         }
@@ -175,12 +181,7 @@ impl Observer {
         } else if planner.is_none() {
             let lacks_tls = state.addresses.uses_tls && self.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
-            let mut refusals = assemblers.iter().filter_map(|it| it.as_ref().err());
-            if status.verdict.condition == Condition::Stopped
-                && refusals.any(|it| it.contains(OTHER_PROTOCOL))
-            {
-                status.verdict = Condition::NoPlanner.because(OF_ANOTHER_RELEASE);
-            }
+            explain_releases(&mut status, &assemblers, state.manifest.version);
         }
         let suspects_all = !state.addresses.collectors.is_empty()
             && detail.suspected_collectors.len() == state.addresses.collectors.len();
@@ -195,13 +196,30 @@ impl Observer {
         status
     }
 
+    /// Returns whether the store's version has risen since the last look, which may have given the nodes another certificate.
+    async fn follow_upgrade(&self, state: &mut State) -> bool {
+        if state.manifest.version < Version::NEWEST
+            && let Ok(Ok(Some(manifest))) = timeout(STORE_TIMEOUT, self.store.manifest()).await
+            && manifest.version > state.manifest.version
+        {
+            state.manifest = manifest;
+            self.reconnect(state);
+            return true;
+        }
+        false
+    }
+
+    fn reconnect(&self, state: &mut State) {
+        state.credentials = state.addresses.credentials(&state.manifest, self.tls.clone());
+        state.remotes.clear();
+    }
+
     /// Returns whether the addresses have changed.
     fn set_addresses(&self, state: &mut State, addresses: &Addresses) -> bool {
         let has_moved = state.addresses != *addresses;
         if has_moved {
             (state.addresses, state.collectors) = (addresses.clone(), None);
-            state.credentials = addresses.credentials(&self.manifest, self.tls.clone());
-            state.remotes.clear();
+            self.reconnect(state);
         }
         has_moved
     }
@@ -320,6 +338,23 @@ impl ClusterStatus {
         let sentence = format!("The store does not answer, so no node can be found: {reason}.");
         let verdict = Condition::StoreUnavailable.because(sentence);
         sanitized(Self { time_millis: now_millis(), verdict, ..Self::default() })
+    }
+}
+
+/// Adds what an upgrade has to do with the lack of a leader, in a store of this `version`.
+fn explain_releases(status: &mut ClusterStatus, assemblers: &Answers, version: Version) {
+    let mut refusals = assemblers.iter().filter_map(|it| it.as_ref().err());
+    if status.verdict.condition == Condition::Stopped
+        && refusals.any(|it| it.contains(OTHER_PROTOCOL))
+    {
+        status.verdict = Condition::NoPlanner.because(OF_ANOTHER_RELEASE);
+    }
+    if version < Version::NEWEST && status.verdict.condition != Condition::Done {
+        status.warnings.push(format!(
+            "The store has version {version}, and assemblers of this release wait until it has \
+             version {}. Their log says what holds that up, and so does `etg upgrade`.",
+            Version::NEWEST
+        ));
     }
 }
 

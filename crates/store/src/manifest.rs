@@ -16,8 +16,8 @@ pub struct Manifest {
     pub version: Version,
     /// Chosen at random, so that the nodes of two stores never take each other's requests.
     pub id: u64,
-    /// Chosen at random, and never sent or written elsewhere. The nodes' own certificate follows from it and the ID. It is 0 in a
-    /// store that an earlier release has made.
+    /// Chosen at random, and never sent or written elsewhere. The nodes' own certificate follows from it and the ID. It can be 0 in a
+    /// store of version 15 or earlier, until that is [raised](crate::Store::raise_version).
     #[serde(default)]
     pub node_secret: u64,
     /// Set in a folder of windows that a [rewind](crate::Store::rewind) has set aside: see [`Self::output_id`].
@@ -134,6 +134,11 @@ impl Manifest {
             settings,
             settings_origin: SettingsOrigin::Unknown,
         }
+    }
+
+    /// A new [`Self::node_secret`].
+    pub fn draw_node_secret() -> std::io::Result<u64> {
+        Ok(getrandom::u64().map_err(std::io::Error::other)?.max(1))
     }
 
     /// What keys the hash of trace IDs. Receivers know only the log, so with one it follows from the log's ID.

@@ -7,7 +7,7 @@ use anstyle::AnsiColor;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use etg_collector::CollectorLimits;
 use etg_rpc::Placement;
-use etg_rpc::grpc::{CallLimits, Credentials, Tls};
+use etg_rpc::grpc::{CallLimits, Credentials};
 use etg_rpc::protocol::Call;
 use etg_span::Format;
 use etg_store::{Announcement, Manifest, NodeRole};
@@ -198,19 +198,9 @@ fn count_readers(manifest: &Manifest, collectors: &[Member]) -> Result<String> {
 async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
     let stored = roles.init.store.try_open().await.context("no node is tried without its store")?;
     let Some((_, manifest)) = stored else {
-        let credentials =
-            Credentials { store_id: 0, tls: roles.assembler.node.tls.load()?, zone: None };
-        return probe_all(credentials, nodes).await;
+        return probe_all(roles.assembler.node.credentials(&roles.init.settings()?)?, nodes).await;
     };
-    let credentials = roles.assembler.node.credentials(&manifest)?;
-    match probe_all(credentials.clone(), nodes).await {
-        // `etg up` gives its nodes the store's certificate without a word in the file.
-        Err(refusal) if credentials.tls.is_none() => {
-            let tls = Some(Tls::of_store(&manifest));
-            probe_all(Credentials { tls, ..credentials }, nodes).await.or(Err(refusal))
-        }
-        probed => probed,
-    }
+    probe_all(roles.assembler.node.credentials(&manifest)?, nodes).await
 }
 
 async fn probe_all(credentials: Credentials, nodes: &[Member]) -> Result<String> {

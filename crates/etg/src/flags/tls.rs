@@ -17,12 +17,12 @@ pub struct TlsFlags {
     /// Use mutual TLS between nodes, with the ca.crt, tls.crt and tls.key in this folder
     #[arg(long, value_name = "DIR")]
     tls: Option<PathBuf>,
-    /// Allow plain text off loopback. Anyone on the network can then read spans and forge them
+    /// Use plain text between nodes. Any user of this machine, and off loopback anyone on the network, can then read spans and forge them
     #[arg(long, conflicts_with = "tls")]
     no_tls: bool,
-    /// Use mutual TLS with the store's own certificate, as the nodes of `etg up` do. Whoever can read the store can act as a node
+    /// Use mutual TLS with the store's own certificate, which is the default on loopback. Whoever can read the store can act as a node
     #[arg(long, conflicts_with_all = ["tls", "no_tls"])]
-    pub store_tls: bool,
+    store_tls: bool,
     /// Loaded once, so that replacing the certificates reaches all who use them.
     #[arg(skip)]
     loaded: OnceLock<Tls>,
@@ -37,9 +37,16 @@ impl TlsFlags {
         Ok(self.loaded.get().cloned())
     }
 
+    pub fn uses_store_tls(&self) -> bool {
+        self.tls.is_none() && !self.no_tls
+    }
+
     /// The certificates of a node of the store with this `manifest`.
     pub fn load_for(&self, manifest: &Manifest) -> Result<Option<Tls>> {
-        if self.store_tls { Ok(Some(Tls::of_store(manifest))) } else { self.load() }
+        match self.uses_store_tls() {
+            true => Ok(Some(self.loaded.get_or_init(|| Tls::of_store(manifest)).clone())),
+            false => self.load(),
+        }
     }
 
     pub fn folder(&self) -> Option<&Path> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Error, anyhow};
 use etg_core::WindowId;
 use etg_log::Log;
+use etg_rpc::grpc::Tls;
 use etg_status::Role;
 use etg_store::{Manifest, Store, StoreError, Witness};
 use tokio::time::sleep;
@@ -15,10 +16,16 @@ use tokio::time::sleep;
 const FOLDER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer, because each request costs money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
+const KEY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns once `store` has another manifest than this one, has a version that this release does not know, or has
-/// lost plans that a node of this `role` knows of.
-pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -> Error {
+/// lost plans that a node of this `role` knows of. Until then, it has the node's `tls` [follow](Tls::follow) the manifest.
+pub async fn store_is_replaced(
+    store: &Store,
+    manifest: &Manifest,
+    role: Role,
+    tls: Option<&Tls>,
+) -> Error {
     let mut witness = Witness::new(store.clone());
     loop {
         // Collectors may be a thousand, and the leader's calls tell them of the newest plans for free.
@@ -40,6 +47,12 @@ pub async fn store_is_replaced(store: &Store, manifest: &Manifest, role: Role) -
                     "the store has lost plans, as when it is put back from a copy; start this node \
                      again once the copy is complete"
                 );
+            }
+            Ok(Some(found)) => {
+                tls.inspect(|it| it.follow(&found));
+                // The output waits for this node's new key from the moment at which the version rises.
+                let awaits_key = tls.is_some() && found.node_secret == 0;
+                sleep(if awaits_key { KEY_INTERVAL } else { interval(store.is_billed()) }).await;
             }
             Err(newer @ StoreError::Newer(_)) => return newer.into(),
             _ => sleep(interval(store.is_billed())).await,
@@ -78,7 +91,7 @@ mod tests {
             Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
         let [own, other] =
             [1, 2].map(|id| Manifest::new(id, vec!["a.log".into()], settings.clone()));
-        let mut watch = std::pin::pin!(store_is_replaced(&store, &own, Role::Receiver));
+        let mut watch = std::pin::pin!(store_is_replaced(&store, &own, Role::Receiver, None));
         assert!(timeout(Duration::from_secs(1_000), &mut watch).await.is_err());
         store.initialise(&other).await.unwrap();
         assert!(timeout(Duration::from_secs(10), watch).await.is_ok());

@@ -190,7 +190,7 @@ impl NodeFlags {
             // A supervised node leaves this to `etg up`. Each poll wakes two threads, which adds up
             // over many idle nodes.
             () = node.ended(), if !supervised::is_supervised() => Ok(()),
-            error = identity::store_is_replaced(store, manifest, role) => Err(error),
+            error = identity::store_is_replaced(store, manifest, role, credentials.tls.as_ref()) => Err(error),
         }
     }
 }

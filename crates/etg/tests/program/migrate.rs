@@ -13,7 +13,7 @@ use crate::export::receiver::{Answer, Receiver};
 use crate::gaps::flip_a_bit;
 use crate::harness::{Sender, World};
 use crate::hold::{callee, cat, exception, failed, span};
-use crate::old_stores::{LONG, begins_as_then, marked, printed_then, resume, unpack};
+use crate::old_stores::{LONG, begins_as_then, marked, printed_then, resume, unpack, with_store};
 use crate::query::Query;
 
 const VERSIONS: [u64; 3] = [1, 2, 5];
@@ -28,6 +28,8 @@ fn with_old_store(version: u64, name: &str) -> World {
 fn migrated(version: u64, name: &str) -> World {
     let world = with_old_store(version, name);
     world.etg(MIGRATE).succeeds();
+    let manifest = with_store(&world, async |store| store.manifest().await).unwrap().unwrap();
+    assert_ne!(manifest.node_secret, 0, "a checkpoint would give the nodes' key");
     world
 }
 

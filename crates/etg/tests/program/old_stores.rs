@@ -108,7 +108,7 @@ fn in_each_version<T: Copy>(cases: [T; 2]) -> impl Iterator<Item = (u64, T)> {
 }
 
 /// Does `work` on the world's store.
-fn with_store<T>(world: &World, work: impl AsyncFnOnce(Store) -> T) -> T {
+pub fn with_store<T>(world: &World, work: impl AsyncFnOnce(Store) -> T) -> T {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     runtime.block_on(work(Store::in_folder(&world.path("store")).unwrap()))
 }

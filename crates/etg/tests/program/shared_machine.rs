@@ -100,6 +100,27 @@ fn a_stranger_at_the_port_of_a_dead_collector_gets_no_call_and_the_status_needs_
     assert!(world.status_text().contains("planning"));
 }
 
+#[test]
+fn a_node_that_is_started_by_hand_without_a_flag_takes_only_calls_with_the_stores_certificate() {
+    let (world, address) = (World::new(1), etg_harness::free_address().unwrap());
+    world.etg("init --store store --streams streams").succeeds();
+    let mut collector = world
+        .etg(&format!("collector --store store --streams streams --follow --listen {address}"));
+    let store = Location::Folder(world.path("store")).open().unwrap().unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let manifest = runtime.block_on(store.manifest()).unwrap().unwrap();
+    let is_served = |tls| {
+        let credentials = Credentials { store_id: manifest.id, tls, zone: None };
+        runtime.block_on(async {
+            let node = Remote::new(&address, &credentials, CallLimits::COLLECTOR).unwrap();
+            node.call(Call::Probe { is_leaving: false }).await.is_ok()
+        })
+    };
+    collector.runs_until("the port", || std::net::TcpStream::connect(&address).is_ok());
+    assert!(!is_served(None));
+    assert!(is_served(Some(Tls::of_store(&manifest))));
+}
+
 static WAS_CALLED: AtomicBool = AtomicBool::new(false);
 
 struct MustNotBeCalled;

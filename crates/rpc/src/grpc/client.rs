@@ -14,6 +14,7 @@ use zstd::bulk::Decompressor;
 
 use super::dialer::Dialer;
 use super::places::Places;
+use super::server::OTHER_STORE;
 use super::tls::{Certificates, Tls};
 use super::wire::control_client::ControlClient;
 use super::wire::planning_client::PlanningClient;
@@ -40,6 +41,7 @@ pub struct Remote {
     address: String,
     link: Mutex<Link>,
     store_id: u64,
+    has_store_tls: bool,
     zone: Option<u64>,
     places: Places,
 }
@@ -97,6 +99,7 @@ impl Remote {
             address: address.into(),
             link: Mutex::new(Link { endpoint, dialer, certificates, channel }),
             store_id: credentials.store_id,
+            has_store_tls: credentials.tls.as_ref().is_some_and(Tls::is_of_store),
             zone: credentials.zone_hash(),
             places: Places::new(limits),
         })
@@ -145,9 +148,11 @@ impl Node for Remote {
             }
             self.link.lock().unwrap().renew_certificates();
             let cause = std::iter::successors(status.source(), |&error| error.source()).last();
-            CallError::Unreachable(
-                cause.map_or_else(|| status.message().into(), ToString::to_string),
-            )
+            let reason = cause.map_or_else(|| status.message().into(), ToString::to_string);
+            CallError::Unreachable(match self.has_store_tls && reason.contains("BadSignature") {
+                true => format!("{OTHER_STORE} ({reason})"),
+                false => reason,
+            })
         });
         let Frame { message, items, decompressed_bytes } = reply?.into_inner();
         let mut result = decode(&message)?;

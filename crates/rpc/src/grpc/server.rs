@@ -155,14 +155,21 @@ pub async fn serve(
             .http2_max_pending_accept_reset_streams(Some(2 * streams_max))
             .http2_max_header_list_size(HEADER_BYTES_MAX)
             .initial_connection_window_size(128 << 10);
+        // Connections outlast their certificates, unless anyone could have made them.
+        let mut revocation = None;
         if let Some(certificates) = &mut certificates {
-            server = server.tls_config(certificates.borrow_and_update().server())?;
+            let in_force = certificates.borrow_and_update().clone();
+            server = server.tls_config(in_force.server())?;
+            revocation = in_force.are_guessable().then(|| certificates.clone());
         }
         if let Some(call_time) = limits.call_time {
             server = server.timeout(call_time);
         }
         let unauthenticated = unauthenticated.clone();
         let authenticate = move |call| {
+            if revocation.as_ref().is_some_and(|it| !it.borrow().are_guessable()) {
+                return Err(Status::unauthenticated("the store has a new certificate"));
+            }
             let call = check_headers(call, store_id)?;
             call.remote_addr().into_iter().for_each(|it| unauthenticated.authenticate(it));
             Ok(call)

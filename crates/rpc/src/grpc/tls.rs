@@ -26,6 +26,8 @@ pub struct Tls(watch::Sender<Certificates>);
 pub(super) struct Certificates {
     authority: Certificate,
     identity: Identity,
+    /// Set if they are a store's own: the [secret](Manifest::node_secret) from which they follow.
+    node_secret: Option<u64>,
 }
 
 impl Tls {
@@ -37,6 +39,7 @@ impl Tls {
         Self(watch::Sender::new(Certificates {
             authority: Certificate::from_pem(authority),
             identity: Identity::from_pem(certificate, key),
+            node_secret: None,
         }))
     }
 
@@ -53,7 +56,22 @@ impl Tls {
             let pem = CertificateParams::new([Self::NODE_NAME.into()])?.self_signed(&key)?.pem();
             Ok(Self::new(pem.as_bytes(), pem.as_bytes(), key.serialize_pem().as_bytes()))
         };
-        derive().expect("any 32 bytes make a key")
+        let tls = derive().expect("any 32 bytes make a key");
+        tls.0.send_modify(|it| it.node_secret = Some(manifest.node_secret));
+        tls
+    }
+
+    pub(super) fn is_of_store(&self) -> bool {
+        self.0.borrow().node_secret.is_some()
+    }
+
+    /// If this is the store's own certificate, replaces it with that of a later `manifest`. One without a secret, as from a backup,
+    /// changes nothing.
+    pub fn follow(&self, manifest: &Manifest) {
+        let own = self.0.borrow().node_secret;
+        if own.is_some_and(|it| it != manifest.node_secret) && manifest.node_secret != 0 {
+            self.replace(&Self::of_store(manifest)).expect("a store's certificate is usable");
+        }
     }
 
     /// Uses the certificates of `other` for new connections, if they are usable. Connections that
@@ -72,6 +90,11 @@ impl Tls {
 }
 
 impl Certificates {
+    /// Whether their key follows from the store's ID alone, which is no secret.
+    pub(super) fn are_guessable(&self) -> bool {
+        self.node_secret == Some(0)
+    }
+
     pub(super) fn client(&self) -> ClientTlsConfig {
         ClientTlsConfig::new()
             .domain_name(Tls::NODE_NAME)

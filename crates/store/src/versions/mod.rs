@@ -1,7 +1,8 @@
 //! Which [`Version`] a store has, and how that is raised.
 //!
 //! The manifest has the version in force. Raising it is the one change that a manifest ever sees. It cannot be undone, and
-//! from then on older releases refuse the store.
+//! from then on older releases refuse the store. That write also draws the [nodes' secret](Manifest::node_secret) if there is none,
+//! since it is the one moment at which no older node needs the former key.
 
 #[cfg(test)]
 mod tests;
@@ -63,6 +64,9 @@ impl Store {
             // As untyped JSON, so that it keeps any field which a later release has added.
             let mut manifest: serde_json::Value = object.json().ok_or_else(damaged_manifest)?;
             manifest["format"] = version.0.into();
+            if manifest["node_secret"].as_u64().unwrap_or(0) == 0 {
+                manifest["node_secret"] = Manifest::draw_node_secret()?.into();
+            }
             self.objects.put(&name, Envelope::of_json(&manifest).bytes().into()).await?;
             self.make_durable(&name).await?;
             self.keep_spares().await?;
