@@ -1,6 +1,6 @@
 # FE6. The store's version rises while older processes are still needed
 
-**Status:** partly fixed
+**Status:** fixed by [a new rule](../when-the-version-rises.md), after the partial fix below
 
 **How it shows.** `upgrade-swap` and `upgrade-mixed-chaos` ran from 436a3c48 to 1c7037c8. No trace in the store was lost, doubled or cut.
 A new assembler raises the version as soon as no older receiver is running. It does not look for older readers, or ask why that receiver is away.

@@ -7,11 +7,13 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::time::{Duration, SystemTime};
 
 use etg_core::{Delay, LogRoom, ReceiverReport, ReceiverState, SlotClaim, SlotEnd, Version};
 use etg_planner::Progress;
 use etg_store::StoreError;
 use etg_stream::{BootTime, Offset};
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 
 use crate::floors::SLOTS_MAX;
@@ -38,6 +40,18 @@ impl Log {
     pub async fn reports(&self) -> Result<Vec<ReceiverReport>, StoreError> {
         let names = self.objects.list(DIRECTORY, ALL).await?;
         Ok(newest_in(&names).into_values().collect())
+    }
+
+    /// How long ago a `process` has last reported, by this machine's clock and the log's.
+    pub async fn report_age(&self, process: u64) -> Result<Option<Duration>, StoreError> {
+        let mut listing = self.objects.store.list(Some(&DIRECTORY.into()));
+        let mut written_at = None;
+        while let Some(object) = listing.try_next().await? {
+            if object.location.filename().and_then(parse).is_some_and(|it| it.process == process) {
+                written_at = written_at.max(Some(SystemTime::from(object.last_modified)));
+            }
+        }
+        Ok(written_at.map(|it| it.elapsed().unwrap_or_default()))
     }
 
     /// The newest report of each process with this `id`.

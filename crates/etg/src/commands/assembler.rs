@@ -18,7 +18,8 @@ use crate::flags::{KafkaConfigFlag, RetentionFlags, Source, open_log, spare_memo
 use crate::node::coordination::Coordination;
 use crate::node::members::{Board, MemberFlags, Membership, Own};
 use crate::node::shard_threads::ShardThreads;
-use crate::node::{NodeFlags, following, identity, terminated, topic, upgrading};
+use crate::node::upgrading::Upgrade;
+use crate::node::{NodeFlags, following, identity, supervised, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -75,7 +76,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (store, manifest, away_for) =
         args.node.start(format!("assembler {name}"), &monitor).await?;
     init::check_config(&store, &manifest, cli).await?;
-    let (log, _mark) = join_store(&args, &store, &manifest, &monitor).await?;
+    let (manifest, log, _mark) = join_store(&args, &store, manifest, &monitor).await?;
     let credentials = args.node.credentials(&manifest)?;
     let board = Board::new(&store, &args.node.store.location);
     let presence = args.node.presence(&store, NodeRole::Assembler);
@@ -127,17 +128,21 @@ async fn tend_log(log: &Log, assembler: &Assembler, manifest: &Manifest) -> Infa
     }
 }
 
-/// Waits until this assembler may work for `store`. Returns the log of requests, and the mark that it must hold while it runs.
+/// Waits until this assembler may work for `store`. Returns the manifest as it is then, the log of requests, and the mark that it
+/// must hold while it runs.
 async fn join_store(
     args: &Args,
     store: &Store,
-    manifest: &Manifest,
+    manifest: Manifest,
     monitor: &Monitor,
-) -> Result<(Option<Log>, Option<std::fs::File>)> {
+) -> Result<(Manifest, Option<Log>, Option<std::fs::File>)> {
     probe_bucket(store).await?;
-    let log = own_log(args.streams.as_ref(), &args.node, store, manifest).await?;
-    upgrading::await_newest_version(store, manifest, log.as_ref(), monitor).await?;
-    Ok((log, following::mark_assembler(&args.node.store.location).await))
+    let log = own_log(args.streams.as_ref(), &args.node, store, &manifest).await?;
+    let (location, tls) = (&args.node.store.location, args.node.tls.load()?);
+    let is_alone = supervised::is_supervised() && args.node.advertise.is_none();
+    let upgrade = Upgrade { store, location, log: log.as_ref(), tls, is_alone };
+    let manifest = upgrade.finish(manifest, monitor).await?;
+    Ok((manifest, log, following::mark_assembler(location).await))
 }
 
 fn pace(

@@ -1,29 +1,22 @@
 //! `etg upgrade`: puts this release's [`Version`] in force, once no process of an older release is left.
 //!
-//! A new assembler [does that by itself](crate::node::upgrading). So after a rollout this command only confirms it.
-
-use std::io::ErrorKind;
-use std::time::Duration;
+//! From version 15 on, a new assembler [does that by itself](crate::node::upgrading), and this command only confirms it.
 
 use anyhow::{Result, ensure};
-use etg_core::{ReceiverReport, ReceiverState, Version};
-use etg_log::Log;
-use etg_rpc::Node;
-use etg_rpc::grpc::{CallLimits, Credentials, OTHER_PROTOCOL, Remote};
-use etg_rpc::protocol::Call;
+use etg_core::Version;
 use etg_status::{Addresses, ClusterInfo, Followers};
-use etg_store::{Manifest, ReaderKind, ReaderReport, Store};
-use futures::future::join_all;
-use tokio::net::TcpStream;
-use tokio::time::timeout;
+use etg_store::{Manifest, Store};
+use futures::future::{OptionFuture, join_all};
 
 use super::status::ClusterFlags;
 use crate::flags::{Source, open_log};
 use crate::node::following::{followers, live_receivers};
+use crate::node::members::Board;
 use crate::node::upgrading;
+use crate::node::upgrading::probe::{Probed, Prober};
+use crate::node::upgrading::reporters::older_reporters;
 use crate::terminal::say;
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 const OLDER_AT_LAST_REPORT: &str = "was of an older release when it last reported";
 
 #[derive(clap::Args)]
@@ -63,84 +56,50 @@ async fn restate_policies(store: &Store, manifest: &Manifest) -> Result<()> {
 
 /// A clause about each node and reader that may be running a release which does not know the newest version.
 async fn obstacles(args: &Args, store: &Store, manifest: &Manifest) -> Result<Vec<String>> {
+    let mut obstacles = older_nodes(args, store, manifest).await?;
+    let log = manifest
+        .log
+        .map(|_| open_log(args.streams.as_ref(), &args.cluster.store.location, manifest));
+    let log = OptionFuture::from(log).await.transpose()?;
+    let (replaced, others): (Vec<_>, Vec<_>) =
+        older_reporters(store, log.as_ref()).await?.into_iter().partition(|it| it.has_successor);
+    let mut names = Vec::from_iter(others.into_iter().map(|it| it.name));
+    // A receiver may still be handing over to its successor.
+    if let Some(log) = log.filter(|_| names.is_empty() && !replaced.is_empty()) {
+        let live = live_receivers(&log, |it| it.newest_version < Version::NEWEST).await?;
+        names.extend(live.iter().map(|it| format!("receiver {}", it.id)));
+    }
+    obstacles.extend(names.iter().map(|name| format!("{name} {OLDER_AT_LAST_REPORT}")));
+    Ok(obstacles)
+}
+
+/// The same for the collectors and the assemblers of the last cluster that has worked.
+async fn older_nodes(args: &Args, store: &Store, manifest: &Manifest) -> Result<Vec<String>> {
     let info = store.cluster_info::<ClusterInfo>().await?.unwrap_or_default();
-    let credentials = info.addresses.credentials(manifest, args.cluster.tls()?);
+    let prober = &Prober::new(&info.addresses, manifest, args.cluster.tls()?);
     let Addresses { collectors, assemblers, .. } = info.addresses;
     let nodes = [("collector", collectors), ("assembler", assemblers)].into_iter();
     let nodes = nodes.flat_map(|(role, addresses)| {
         (0..).zip(addresses).map(move |(id, address): (u32, _)| (format!("{role} {id}"), address))
     });
-    let credentials = &credentials;
-    let ask = async |(name, address): (String, String)| (name, probe(&address, credentials).await);
+    let ask = async |(name, address): (String, String)| (name, prober.probe(&address).await);
     let answers = join_all(nodes.map(ask)).await;
     // A port that refuses shows a stopped node only from the cluster's own network, in which some other node answers.
-    let is_near = answers.iter().any(|it| matches!(it.1, Probed::Newest | Probed::Obstacle(_)));
-    let is_unseen = |it: &Probed| *it == Probed::OutOfReach || *it == Probed::Refused && !is_near;
     let location = &args.cluster.store.location;
+    let announced = Board::new(store, location).nodes().await?;
+    let announced =
+        join_all(announced.iter().map(async |it| prober.probe(&it.address.to_string()).await))
+            .await;
+    let mut all = answers.iter().map(|it| &it.1).chain(&announced);
+    let is_near = all.any(|it| !matches!(it, Probed::Refused | Probed::OutOfReach));
+    let is_unseen = |it: &Probed| *it == Probed::OutOfReach || *it == Probed::Refused && !is_near;
     let is_alive = answers.iter().any(|it| is_unseen(&it.1))
         && followers(store, location, manifest, args.cluster.tls()?).await? != Followers::NotFound;
-    let mut obstacles = Vec::from_iter(answers.iter().filter_map(|(name, answer)| match answer {
-        Probed::Obstacle(reason) => Some(format!("{name} {reason}")),
+    Ok(Vec::from_iter(answers.iter().filter_map(|(name, answer)| match answer {
+        Probed::Older => Some(format!("{name} is of an older release")),
+        Probed::Unknown(reason) => Some(format!("{name} {reason}")),
         _ => (is_alive && is_unseen(answer)).then(|| {
             format!("{name} cannot be reached from here, although its cluster is running")
         }),
-    }));
-    if manifest.log.is_some() {
-        let log = open_log(args.streams.as_ref(), location, manifest).await?;
-        let older = older_receivers(&log).await?.into_iter();
-        obstacles.extend(older.map(|it| format!("receiver {} {OLDER_AT_LAST_REPORT}", it.id)));
-    }
-    obstacles.extend(store.reader_reports().await?.iter().filter_map(older_reader));
-    Ok(obstacles)
-}
-
-/// Receivers are known only by their reports, which do not tell a dead receiver from a paused one. So an older receiver counts
-/// until it has stopped cleanly, or has fallen silent beside a later process with its ID.
-async fn older_receivers(log: &Log) -> Result<Vec<ReceiverReport>> {
-    let reports = log.reports().await?;
-    let is_older = |it: &ReceiverReport| it.newest_version < Version::NEWEST;
-    let may_run = |report: &ReceiverReport| {
-        report.state != ReceiverState::Stopped
-            && !reports.iter().any(|it| it.id == report.id && it.started_at > report.started_at)
-    };
-    let older = Vec::from_iter(reports.iter().copied().filter(may_run).filter(is_older));
-    if older.is_empty() { live_receivers(log, is_older).await } else { Ok(older) }
-}
-
-/// An exporter or a page that stops cleanly deletes its report, and its successor replaces the report.
-fn older_reader(report: &ReaderReport) -> Option<String> {
-    (report.kind != ReaderKind::Command && report.newest_version < Version::NEWEST)
-        .then(|| format!("{} {} {OLDER_AT_LAST_REPORT}", report.kind.name(), report.name))
-}
-
-/// What came of asking a node for its release.
-#[derive(PartialEq)]
-enum Probed {
-    Newest,
-    /// Something is there that may not know the newest version, for this reason.
-    Obstacle(String),
-    /// Nothing listens at its address, as seen from here.
-    Refused,
-    OutOfReach,
-}
-
-async fn probe(address: &str, credentials: &Credentials) -> Probed {
-    let probe = async {
-        match TcpStream::connect(address).await {
-            Err(error) if error.kind() == ErrorKind::ConnectionRefused => return Probed::Refused,
-            Err(_) => return Probed::OutOfReach,
-            Ok(_) => {}
-        }
-        let Ok(remote) = Remote::new(address, credentials, CallLimits::COLLECTOR) else {
-            return Probed::OutOfReach;
-        };
-        match remote.call(Call::Probe { is_leaving: false }).await {
-            Ok(_) => Probed::Newest,
-            Err(error) if error.to_string().contains(OTHER_PROTOCOL) => {
-                Probed::Obstacle("is of an older release".into())
-            }
-            Err(error) => Probed::Obstacle(format!("does not say its release ({error})")),
-        }
-    };
-    timeout(PROBE_TIMEOUT, probe).await.unwrap_or(Probed::Obstacle("does not answer".into()))
+    })))
 }

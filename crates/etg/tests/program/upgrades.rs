@@ -3,16 +3,21 @@
 use std::fs;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use etg_core::Version;
 use etg_harness::{Signal, free_address};
-use etg_store::{ReaderKind, ReaderReport, Store};
+use etg_rpc::Node;
+use etg_rpc::grpc::{CallLimits, Credentials, Remote, Tls};
+use etg_rpc::protocol::Call;
+use etg_store::{Manifest, ReaderKind, ReaderReport};
 use tokio::runtime::Runtime;
 
-use crate::harness::{Sender, World};
+use crate::harness::{Process, Sender, World, wait_for};
 use crate::hold::{callee, cat, exception};
-use crate::old_stores::{NEWEST, begins_as_then, lose_parts, resume, unpack, version_of};
+use crate::old_stores::{
+    NEWEST, begins_as_then, lose_parts, resume, unpack, version_of, with_store,
+};
 
 /// Makes the killed receiver of an old store seem alive during `work`, by giving its report an ever higher uptime.
 fn beside_an_older_receiver<T>(world: &World, work: impl FnOnce() -> T) -> T {
@@ -39,25 +44,24 @@ fn beside_an_older_receiver<T>(world: &World, work: impl FnOnce() -> T) -> T {
 
 #[test]
 fn new_nodes_take_requests_and_change_nothing_else_until_the_last_older_receiver_has_gone() {
-    let (world, sender) = (unpack(14, "requests"), Sender::new());
+    let (world, sender) = (unpack(15, "requests"), Sender::new());
+    forget_readers(&world);
     let [collector, assembler, metrics] = [(); 3].map(|()| free_address().unwrap());
     let members = format!("--collectors {collector} --assemblers {assembler} --metrics {metrics}");
     let stored = || ["plan", "part", "checkpoint"].map(|it| world.stored(it));
     let before = stored();
     let (mut receiver, others) = beside_an_older_receiver(&world, || {
         let listen = format!("--listen-otlp {}", sender.address);
-        let receiver = world.etg(&format!("receiver --store store --id 1 {listen}"));
+        let receiver = world.etg(&format!("receiver --store store {listen}"));
         let collector = world.etg(&format!("collector --store store --listen {collector}"));
         let mut assembler =
             world.etg(&format!("assembler --store store --listen {assembler} {members}"));
-        crate::harness::wait_for("the assembler to wait", || {
-            assembler.stderr().contains("receiver 0 is of an older release").then_some(())
-        });
+        awaits(&assembler, "receiver 0 is of an older release");
         let agent = crate::up_receiving::agent();
         assert_eq!(agent.get(format!("http://{metrics}/readyz")).call().unwrap().status(), 200);
         sender.send(&[callee(10), exception(40)]);
         assert!(assembler.is_running());
-        assert_eq!((version_of(&world), stored()), (14, before));
+        assert_eq!((version_of(&world), stored()), (15, before));
         (receiver, [collector, assembler])
     });
     receiver.runs_until("the new version", || version_of(&world) == NEWEST);
@@ -75,30 +79,92 @@ fn new_nodes_take_requests_and_change_nothing_else_until_the_last_older_receiver
     }
 }
 
-/// Such a page would go on, and answer 404 for every later trace.
-#[test]
-fn the_version_does_not_rise_beside_an_older_page() {
-    let world = unpack(14, "sharded");
-    let (store, runtime) =
-        (Store::in_folder(&world.path("store")).unwrap(), Runtime::new().unwrap());
-    let mut nonces = 1..;
-    let mut report = || {
-        let (name, kind, health) = ("old".into(), ReaderKind::Index, Default::default());
-        let (nonce, newest_version) = (nonces.next().unwrap(), Version::V14);
-        let report = ReaderReport { name, kind, nonce, health, newest_version };
-        runtime.block_on(store.write_reader_report(&report)).unwrap();
-    };
-    report();
-    let [collector, address] = [(); 2].map(|()| free_address().unwrap());
+fn forget_readers(world: &World) {
+    fs::remove_dir_all(world.path("store/readers")).unwrap();
+}
+
+/// Gives the reports in this folder of the store the date of so many minutes ago.
+fn date_reports(world: &World, folder: &str, minutes_ago: u64) {
+    for report in fs::read_dir(world.path("store").join(folder)).unwrap() {
+        let date = SystemTime::now() - Duration::from_secs(60 * minutes_ago);
+        fs::File::open(report.unwrap().path()).unwrap().set_modified(date).unwrap();
+    }
+}
+
+/// Starts an assembler by hand, whose collector is at this address.
+fn start_assembler(world: &World, collector: &str) -> Process {
+    let address = free_address().unwrap();
     let members = format!("--collectors {collector} --assemblers {address}");
-    let mut assembler = world.etg(&format!("assembler --store store --listen {address} {members}"));
-    crate::harness::wait_for("the assembler to wait", || {
-        report();
-        assert_eq!(version_of(&world), 14);
-        assembler.stderr().contains("the page old is of an older release").then_some(())
-    });
-    // The page has died, and has left its report behind.
-    assembler.runs_until("the new version", || version_of(&world) == NEWEST);
+    world.etg(&format!("assembler --store store --listen {address} {members}"))
+}
+
+#[track_caller]
+fn awaits(assembler: &Process, reason: &str) {
+    wait_for(reason, || assembler.stderr().contains(reason).then_some(()));
+}
+
+/// Such a page would go on, and answer 404 for every later trace. It need not have reported.
+#[test]
+fn from_version_14_only_the_command_raises_the_version_and_not_beside_an_older_page() {
+    let world = unpack(14, "lines");
+    let mut assembler = start_assembler(&world, "127.0.0.1:1");
+    awaits(&assembler, "then run `etg upgrade`");
+    assert!(world.status_text().contains("assemblers of this release wait"));
+    let (name, kind, health) = ("old".into(), ReaderKind::Index, Default::default());
+    let report = ReaderReport { name, kind, nonce: 1, health, newest_version: Version::V14 };
+    with_store(&world, async |store| store.write_reader_report(&report).await).unwrap();
+    assert!(world.etg("upgrade --store store").fails().contains("index old was of an older"));
+    assert_eq!(version_of(&world), 14);
+    forget_readers(&world);
+    world.etg("upgrade --store store").succeeds();
+    awaits(&assembler, "now has version");
+    assert!(assembler.is_running());
+}
+
+/// Its supervisor is about to restart it, and could not once the version has risen.
+#[test]
+fn an_older_process_that_has_just_died_holds_the_version_until_it_has_been_unheard_for_ten_minutes()
+{
+    for (minutes_ago, awaited) in [([1, 11], "receiver 0"), ([11, 1], "exporter otlp-backend")] {
+        let world = unpack(15, "tenants");
+        date_reports(&world, "log/receivers", minutes_ago[0]);
+        date_reports(&world, "readers", minutes_ago[1]);
+        let assembler = start_assembler(&world, "127.0.0.1:1");
+        awaits(&assembler, &format!("{awaited} is of an older release and has fallen silent"));
+        assert_eq!(version_of(&world), 15);
+        drop(assembler);
+        date_reports(&world, "log/receivers", 11);
+        date_reports(&world, "readers", 11);
+        start_assembler(&world, "127.0.0.1:1")
+            .runs_until("the new version", || version_of(&world) == NEWEST);
+    }
+}
+
+/// The ID of a store is in the checkpoints of its readers.
+#[test]
+fn running_nodes_get_a_key_with_the_upgrade_that_does_not_follow_from_the_stores_id() {
+    let world = unpack(14, "lines");
+    let manifest = with_store(&world, async |store| store.manifest().await).unwrap().unwrap();
+    let address = free_address().unwrap();
+    let flags = format!("--streams streams --follow --listen {address} --store-tls");
+    let mut collector = world.etg(&format!("collector --store store {flags}"));
+    let runtime = Runtime::new().unwrap();
+    let _context = runtime.enter();
+    let tls = Some(Tls::of_store(&Manifest::new(manifest.id, Vec::new(), manifest.settings)));
+    let credentials = Credentials { store_id: manifest.id, tls, zone: None };
+    let connect = || Remote::new(&address, &credentials, CallLimits::COLLECTOR).unwrap();
+    let is_served =
+        |it: &Remote| runtime.block_on(it.call(Call::Probe { is_leaving: false })).is_ok();
+    let connected_before = connect();
+    collector.runs_until("an answer", || is_served(&connected_before));
+
+    let mut assembler = start_assembler(&world, &address);
+    world.etg("upgrade --store store --force").succeeds();
+    collector.runs_until("a refusal", || !is_served(&connected_before));
+    assert!(!is_served(&connect()));
+    // The traces up to 90 have a reach of lines behind them.
+    world.await_traces(&mut assembler, 30);
+    assert!(world.status_text().contains("planning"));
 }
 
 #[test]
@@ -117,15 +183,14 @@ fn open_windows_of_which_only_some_shards_have_their_parts_are_finished() {
 }
 
 #[test]
-fn nothing_is_given_up_beside_an_older_receiver_and_giving_up_raises_the_version() {
+fn nothing_is_given_up_before_the_version_has_risen() {
     let world = unpack(14, "requests");
     lose_parts(&world, 0);
     fs::write(world.path("store/log/segments/000/000000000000"), "damaged").unwrap();
     world.etg("accept-gap --store store --dry-run").succeeds();
-    let refusal =
-        beside_an_older_receiver(&world, || world.etg("accept-gap --store store").fails());
-    assert!(refusal.contains("receiver 0 is of an older release"), "{refusal}");
+    assert!(world.etg("accept-gap --store store").fails().contains("`etg upgrade` first"));
     assert!(version_of(&world) == 14 && !world.path("store/gaps/000000").exists());
+    world.etg("upgrade --store store --force").succeeds();
     world.etg("accept-gap --store store").succeeds();
-    assert_eq!(version_of(&world), NEWEST);
+    assert!(world.path("store/gaps/000000").exists());
 }

@@ -37,7 +37,6 @@ use tokio::time::timeout;
 use super::repair;
 use crate::flags::folder::files_of;
 use crate::flags::{Source, StoreFlag, StreamsFlags, log_location};
-use crate::node::upgrading;
 use crate::terminal::say;
 
 /// A window that takes longer may merely be large, so only an operator can say that it is hopeless.
@@ -468,34 +467,23 @@ impl Search {
     }
 
     /// Whether to give up what was just described. It fails if the operator declines.
-    ///
-    /// An older release might misread what is written next, so this raises the version of its store.
     async fn is_confirmed(&self) -> Result<bool> {
+        // An older release might misread what is written next.
+        ensure!(
+            self.args.dry_run || !self.is_of_older_release(),
+            "nothing was given up, as the store has the version of an older release; run this \
+             command of that release, or `etg upgrade` first"
+        );
         if !self.args.dry_run && !self.args.yes && io::stdin().is_terminal() {
             eprint!("Give that up for good? [y/N] ");
             let answer = io::stdin().lines().next().transpose()?.unwrap_or_default();
             ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "it was not given up");
-        }
-        if !self.args.dry_run && self.is_of_older_release() {
-            self.raise_version().await?;
         }
         Ok(!self.args.dry_run)
     }
 
     fn is_of_older_release(&self) -> bool {
         self.store.version() < Some(Version::NEWEST)
-    }
-
-    async fn raise_version(&self) -> Result<()> {
-        let location = self.manifest.log.map(|_| self.log_location()).transpose()?;
-        let log = location.as_ref().map(Log::open).transpose()?;
-        if let Some(older) = upgrading::raise_unless_needed(&self.store, log.as_ref()).await? {
-            bail!(
-                "nothing was given up, as {older}; replace it first, or run this command of its release"
-            );
-        }
-        say!("the store now has version {}, which older releases refuse", Version::NEWEST);
-        Ok(())
     }
 }
 
