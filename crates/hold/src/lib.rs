@@ -62,6 +62,7 @@ mod conventions;
 mod decode;
 mod examine;
 mod expectation;
+mod inherited;
 mod late;
 mod messages;
 mod open_end;

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use etg_core::Verdicts;
 use serde::{Deserialize, Serialize};
 
 use crate::clues::Clue;
@@ -29,6 +30,20 @@ impl Outlines {
         for &linked in &span.linked_in_trace {
             self.linking_groups.insert((linked, span.group(service)));
         }
+    }
+
+    /// As [`Self::add`], for a trace that is to be judged by these `verdicts`, of which some may be from an earlier version.
+    #[inline]
+    pub fn add_inheriting(
+        &mut self,
+        span: &SpanFacts,
+        sender: (Service, &[String]),
+        arrival_millis: Option<u64>,
+        verdicts: &Verdicts,
+    ) {
+        self.add(span, sender, arrival_millis);
+        let outline = self.spans.last_mut().expect("it was just added");
+        *outline = outline.inheriting(span, verdicts);
     }
 
     /// How many spans and links it has.

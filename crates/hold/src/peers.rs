@@ -120,6 +120,14 @@ impl<'a> Peer<'a> {
         of_place(name, &first_instance.unwrap_or_default())
     }
 
+    /// The [signature](Self::signature) that versions up to 14 gave it, if it names a peer.
+    pub fn former_signature(&self, awaited: Awaited) -> Option<Signature> {
+        let name = ([&self.destination, &self.service, &self.host].into_iter().find_map(utf8))
+            .or_else(|| utf8(&self.url).and_then(authority))
+            .or_else(|| utf8(&self.rpc_service).or(utf8(&self.ip_address)))?;
+        Some(signature_of(awaited, name.as_bytes(), self.port))
+    }
+
     /// The values of its [`etg_conventions::PEER_KEYS`].
     pub fn texts(&self) -> [&[u8]; 4] {
         [&self.host, &self.service, &self.rpc_service, &self.url]

@@ -205,7 +205,8 @@ impl<'a> Survey<'a> {
         if let Some((decoded, hold)) = decoded.flatten().zip(hold) {
             let service = self.services.of(self.format, span, &hold.silent_peers);
             let entered = self.row.pulled.entered(span.hash).map(|it| it.0);
-            self.outlines.add(&decoded, (service, &hold.silent_peers), entered);
+            let sender = (service, &hold.silent_peers[..]);
+            self.outlines.add_inheriting(&decoded, sender, entered, self.verdicts);
             let root_millis = decoded.parent.is_none().then_some(facts.start_nanos / 1_000_000);
             self.root_millis = self.root_millis.into_iter().chain(root_millis).min();
         }

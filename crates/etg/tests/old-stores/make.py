@@ -456,25 +456,29 @@ def lessons(world: World) -> None:
     queue = {"messaging.system": "kafka", "messaging.destination.name": "orders-17"}
     answered = {"http.request.method": "GET", "http.response.status_code": "500"}
 
+    def write(spans: list[Span], service: str = "shop") -> None:
+        world.append(0, request(spans, service) + b"\n")
+
     def consume(trace: int, number: int, group: str) -> None:
         tags = queue | {"messaging.consumer.group.name": group}
-        world.send([span(trace, number, 2, CONSUMER) | {"attributes": [attribute(*it) for it in tags.items()]}], group)
+        write([span(trace, number, 2, CONSUMER) | {"attributes": [attribute(*it) for it in tags.items()]}], group)
 
-    world.receive("--reach-time 1s --lookback 10m --hold 10m")
+    write([span(99, 1, 0, SERVER)])
+    world.start(f"up --run-dir run --streams streams --follow --input otlp-json --reach-time 1s --lookback 10m --hold 10m {NODES}")
     for trace in range(100, 140):
-        world.send(exit_of(trace, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True))
-        world.send([span(trace, 3, 2, SERVER)], "stock")
-        world.send(exit_of(trace + 100, PRODUCER, queue))
+        write(exit_of(trace, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True))
+        write([span(trace, 3, 2, SERVER)], "stock")
+        write(exit_of(trace + 100, PRODUCER, queue))
         consume(trace + 100, 4, "a")
         consume(trace + 100, 3, "b")
         time.sleep(0.2)
     world.await_trace(239)
     time.sleep(5)
-    world.send(exit_of(1, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True) + exit_of(2, PRODUCER, queue))
+    write(exit_of(1, CLIENT, answered | {"server.address": "10.0.0.5"}, failed=True) + exit_of(2, PRODUCER, queue))
     consume(2, 4, "a")
     # Only a window with something in it saves the tables.
     for trace in range(400, 408):
-        world.send([span(trace, 1, 0, SERVER)])
+        write([span(trace, 1, 0, SERVER)])
         time.sleep(1)
 
 

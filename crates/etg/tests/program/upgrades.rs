@@ -7,6 +7,7 @@ use std::time::{Duration, SystemTime};
 
 use etg_core::Version;
 use etg_harness::{Signal, free_address};
+use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, Remote, Tls};
 use etg_rpc::protocol::Call;
@@ -14,7 +15,7 @@ use etg_store::{Manifest, ReaderKind, ReaderReport};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Process, Sender, World, wait_for};
-use crate::hold::{callee, cat, exception};
+use crate::hold::{callee, cat, exception, span};
 use crate::old_stores::{
     NEWEST, begins_as_then, lose_parts, resume, unpack, version_of, with_store,
 };
@@ -165,6 +166,24 @@ fn running_nodes_get_a_key_with_the_upgrade_that_does_not_follow_from_the_stores
     // The traces up to 90 have a reach of lines behind them.
     world.await_traces(&mut assembler, 30);
     assert!(world.status_text().contains("planning"));
+}
+
+/// Version 15 gave addresses, and names with a number, other signatures.
+#[test]
+fn traces_stay_held_for_the_spans_that_an_earlier_release_has_learned_to_await() {
+    for version in [14, 15] {
+        let (world, sender) = (unpack(version, "lessons"), Sender::new());
+        let mut up = world.up_receiving(&sender, "--reach-time 1s --lookback 10m --hold 10m");
+        let output = |trace: u32| {
+            cat(&world, "").0.into_iter().find(|it| it.starts_with(&format!("{trace}:")))
+        };
+        sender.send(&[exception(50)]);
+        up.runs_until("a new trace", || output(50).is_some());
+        assert_eq!([1, 2].map(output), [None, None], "version {version}");
+        sender.send(&[callee(1), span(2, 3, 2, SpanKind::Consumer)]);
+        up.runs_until("the held traces", || output(1).is_some() && output(2).is_some());
+        assert_eq!([1, 2].map(|it| output(it).unwrap()), ["1:1,2,3", "2:1,2,3,4"]);
+    }
 }
 
 #[test]

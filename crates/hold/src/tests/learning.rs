@@ -364,3 +364,19 @@ fn groups_that_link_within_the_trace_are_told_apart_for_each_message() {
     late.add(&consumer(9), || Service::named(Some(b"b"), &[]));
     assert_eq!(Vec::from_iter(late.finish(is_linked).0.into_values()), [2]);
 }
+
+#[test]
+fn a_proxy_that_version_14_has_learned_at_an_address_stays_one() {
+    let call = failed_call(&[NEW_GET, ("server.address", text("10.0.0.5"))]);
+    let today = examined(std::slice::from_ref(&call), &Verdicts::NONE).answers[0].0;
+    let former = Signature::new(Awaited::Callee, [b"10.0.0.5", &0_i64.to_le_bytes()]);
+    let awaits = |verdicts: &[(Signature, Verdict)]| {
+        let (mut outlines, verdicts) = (Outlines::default(), verdicts.iter().copied().collect());
+        outlines.add_inheriting(&call, (Service::default(), &[]), None, &verdicts);
+        examine(outlines, |_| false, &verdicts).open_ends.len()
+    };
+    let (excuse, proxy) = ((former, Verdict::Excused), (former.behind(), Verdict::Answered(1)));
+    assert_eq!(awaits(&[excuse]), 0);
+    assert_eq!(awaits(&[excuse, proxy, (today, Verdict::Excused)]), 1);
+    assert_eq!(awaits(&[excuse, (today, Verdict::Usual)]), 1);
+}
