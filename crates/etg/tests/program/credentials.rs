@@ -124,6 +124,8 @@ fn google(call: &Call<'_>, bearer: &str) -> Answer {
 fn the_token_of_an_external_account_is_exchanged_for_one_of_googles() {
     let bucket = MockBucket::intercepted(Flavour::Google, |call| google(call, "exchanged"));
     world_of_an_external_account(&bucket, json!({})).etg(INIT).succeeds();
+    let empty = json!({"service_account_impersonation_url": ""});
+    world_of_an_external_account(&bucket, empty).etg(INIT).succeeds();
     let refusal =
         world_of_an_external_account(&bucket, json!({"audience": "other"})).etg(INIT).fails();
     assert!(refusal.contains("invalid_grant") && !refusal.contains("hush"), "{refusal}");

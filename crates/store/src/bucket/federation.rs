@@ -13,7 +13,7 @@ use http::header::CONTENT_TYPE;
 use object_store::client::HttpClient;
 use object_store::gcp::GcpCredential;
 use object_store::{CredentialProvider, Error};
-use serde::Deserialize;
+use serde::{Deserialize, Deserializer};
 use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -31,34 +31,47 @@ pub(super) struct ExternalAccount {
     subject_token_type: String,
     token_url: String,
     credential_source: TokenSource,
+    #[serde(default, deserialize_with = "unless_empty")]
     service_account_impersonation_url: Option<String>,
     #[serde(default)]
     service_account_impersonation: Impersonation,
+    #[serde(default, deserialize_with = "unless_empty")]
     workforce_pool_user_project: Option<String>,
 }
 
 /// Where the other issuer's token is.
 #[derive(Deserialize)]
 struct TokenSource {
+    #[serde(default, deserialize_with = "unless_empty")]
     file: Option<PathBuf>,
+    #[serde(default, deserialize_with = "unless_empty")]
     url: Option<String>,
     #[serde(default)]
     headers: BTreeMap<String, String>,
     #[serde(default)]
     format: TokenFormat,
     /// Set for AWS, whose `url` gives keys and no token.
+    #[serde(default, deserialize_with = "unless_empty")]
     environment_id: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
 struct TokenFormat {
     /// Set if the token is a member of a JSON object.
+    #[serde(default, deserialize_with = "unless_empty")]
     subject_token_field_name: Option<String>,
 }
 
 #[derive(Default, Deserialize)]
 struct Impersonation {
     token_lifetime_seconds: Option<u64>,
+}
+
+/// Some generators write an empty text for a member that is absent.
+fn unless_empty<'de, D: Deserializer<'de>, T: From<String>>(
+    text: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::<String>::deserialize(text)?.filter(|it| !it.is_empty()).map(T::from))
 }
 
 /// Provides Google's tokens for an [`ExternalAccount`]. Each is kept for half of its lifetime.
