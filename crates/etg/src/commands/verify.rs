@@ -365,7 +365,8 @@ async fn copy_log(
         extents = extents.iter().zip(ends).map(|(extent, end)| extent.start..end).collect();
     }
     let (folder, source) = (TempDir::new()?, log.source(Ending::Never));
-    let mut is_trimmed = gaps.in_force().next().is_some();
+    // A migration copies only the requests that are still needed, and numbers them from 0.
+    let mut is_trimmed = gaps.in_force().next().is_some() || manifest.migrated.is_some();
     for (slot, mut extent) in (0..).map(StreamId).zip(extents) {
         let path = folder.path().join(format!("{:03}.log", slot.0));
         loop {

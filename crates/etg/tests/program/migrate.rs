@@ -328,3 +328,9 @@ fn a_trace_whose_error_a_short_log_has_dropped_still_gets_late_spans() {
     world.etg(&format!("up --store store --request-log --stop-at-end {nodes} {LONG}")).succeeds();
     assert_eq!(cat(&world, "--late").0, ["1:2"]);
 }
+
+#[test]
+fn a_store_whose_old_log_had_dropped_requests_is_not_called_wrong() {
+    let world = migrated(5, "dropped");
+    assert_eq!(world.etg("verify --store store").exits().code(), Some(4));
+}
