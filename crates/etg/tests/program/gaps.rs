@@ -283,7 +283,9 @@ fn only_the_lost_segments_of_a_backlog_are_given_up() {
     receiver.succeeds();
     // A missing segment looks like the slot's end, to collectors and to receivers.
     fs::remove_file(segment(&world, 1)).unwrap();
-    let complaint = world.up_receiving(&sender, SHORT).fails();
+    let mut up = world.up_receiving(&sender, SHORT);
+    let complaint = up.fails();
+    assert_eq!(up.exits().code(), Some(3), "a supervisor must not start it again");
     assert!(complaint.contains("slot-0 has a damaged") && complaint.contains("`etg accept-gap`"));
     assert_eq!(world.json("status")["verdict"]["condition"], "halted");
 

@@ -21,7 +21,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use etg_core::Counts;
 use etg_span::Format;
 use etg_status::Observer;
@@ -42,6 +42,7 @@ use crate::flags::{
 use crate::log::{self, LogFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::members::Board;
+use crate::node::supervised::EXIT_HALTED;
 use crate::node::{advertised_host, topic};
 use crate::terminal;
 
@@ -161,7 +162,10 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
             _ = timeout(PLAN_CHECK_TIMEOUT, audit).await;
             report_totals(&store, &manifest).await.map(|()| ExitCode::SUCCESS)
         }
-        Outcome::Halted(reason) => bail!("the cluster has halted: {reason}"),
+        Outcome::Halted(reason) => {
+            log::fatal(&format!("error: the cluster has halted: {reason}"));
+            Ok(ExitCode::from(EXIT_HALTED))
+        }
         Outcome::Signal(kind) => {
             info!("stopped; the same command resumes from here");
             Ok(ExitCode::from(128 + kind.as_raw_value() as u8))
