@@ -181,6 +181,9 @@ impl Observer {
         } else if planner.is_none() {
             let lacks_tls = state.addresses.uses_tls && self.tls.is_none();
             self.fill_from_store(&mut status, info, lacks_tls).await;
+            if state.addresses.uses_tls && !lacks_tls {
+                explain_certificates(&mut status, &assemblers);
+            }
             explain_releases(&mut status, &assemblers, state.manifest.version);
         }
         let suspects_all = !state.addresses.collectors.is_empty()
@@ -338,6 +341,20 @@ impl ClusterStatus {
         let sentence = format!("The store does not answer, so no node can be found: {reason}.");
         let verdict = Condition::StoreUnavailable.because(sentence);
         sanitized(Self { time_millis: now_millis(), verdict, ..Self::default() })
+    }
+}
+
+/// Nodes that break a handshake off are running, although none answers.
+fn explain_certificates(status: &mut ClusterStatus, assemblers: &Answers) {
+    let mut refusals = assemblers.iter().filter_map(|it| it.as_ref().err());
+    let is_of_handshake = |it: &&String| it.contains("certificate") || it.contains("fatal alert");
+    if status.verdict.condition == Condition::Stopped
+        && let Some(refusal) = refusals.find(is_of_handshake)
+    {
+        status.verdict = Condition::NoPlanner.because(format!(
+            "The nodes are running, but their certificates and those of --tls do not work together: \
+             {refusal}. If they have expired, no trace is output until you replace them."
+        ));
     }
 }
 

@@ -7,7 +7,7 @@ use anstyle::AnsiColor;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use etg_collector::CollectorLimits;
 use etg_rpc::Placement;
-use etg_rpc::grpc::{CallLimits, Credentials};
+use etg_rpc::grpc::{CallLimits, Credentials, call_self};
 use etg_rpc::protocol::Call;
 use etg_span::Format;
 use etg_store::{Announcement, Manifest, NodeRole};
@@ -205,6 +205,8 @@ async fn try_nodes(roles: &Roles, nodes: &[Member]) -> Result<String> {
 
 async fn probe_all(credentials: Credentials, nodes: &[Member]) -> Result<String> {
     let security = if credentials.tls.is_some() { "mutual TLS" } else { "plain text" };
+    let tried = call_self(&credentials).await.map_err(anyhow::Error::from_boxed);
+    tried.context("nodes with these certificates cannot call each other")?;
     let remotes = Directory::new(credentials, CallLimits::COLLECTOR).connect(nodes)?;
     let probe = Call::Probe { is_leaving: false };
     let probes =

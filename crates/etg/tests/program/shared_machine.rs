@@ -63,6 +63,24 @@ fn up_can_ask_callers_for_a_certificate() {
 }
 
 #[test]
+fn certificates_that_do_not_work_are_named_by_the_check_and_by_the_status() {
+    let world = World::new(1);
+    world.etg("certs tls").succeeds();
+    world.etg("certs expired --days 0").succeeds();
+    let file = "store = 'store'\nstreams = 'streams'\ntls = 'expired'\n\
+                collectors = ['127.0.0.1:1']\nassemblers = ['127.0.0.1:1']";
+    fs::write(world.path("etg.toml"), file).unwrap();
+    let said = |command| String::from_utf8(world.etg(command).exits_with_stdout()).unwrap();
+    let mut up = world.up_live("--collectors 1 --tls tls");
+    up.runs_until("the status", || {
+        said("status --store store --tls expired").contains("certificates")
+    });
+    up.runs_until("the expiry", || {
+        said("check --config etg.toml").contains("cannot call each other")
+    });
+}
+
+#[test]
 fn a_stranger_at_the_port_of_a_dead_collector_gets_no_call_and_the_status_needs_no_certificate() {
     let world = World::new(1);
     let mut up = world.up_live("--collectors 2 --reach 0 --no-restart");
