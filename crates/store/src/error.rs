@@ -104,8 +104,12 @@ fn describe(error: &object_store::Error) -> String {
         text = format!("{text}: {cause}");
     }
     let Some((before, body)) = text.split_once('<') else { return text.replace('\n', " ") };
-    let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once('<'));
-    format!("{}{}", before.replace('\n', " "), code.map_or("", |(code, _)| code))
+    format!("{}{}", before.replace('\n', " "), code_in(body).unwrap_or_default())
+}
+
+/// The code in the XML `body` of a bucket's error.
+pub(crate) fn code_in(body: &str) -> Option<&str> {
+    Some(body.split_once("<Code>")?.1.split_once('<')?.0)
 }
 
 #[cfg(test)]

@@ -55,6 +55,14 @@ impl Location {
         }
     }
 
+    /// For a bucket, what tells it from one of the same name elsewhere. Two ways to one server differ too.
+    pub fn server(&self) -> Option<String> {
+        match self {
+            Self::Folder(_) => None,
+            Self::Bucket { provider, .. } => Some(crate::bucket::server_of(*provider)),
+        }
+    }
+
     /// Opens the store without making a request. Returns `None` for a folder that is known not to exist.
     pub fn open(&self) -> Result<Option<Store>, StoreError> {
         match self {

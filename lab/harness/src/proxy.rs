@@ -17,7 +17,8 @@ pub enum Fate {
     Misreport(u16),
 }
 
-/// Called with each request's method and path, on that connection's own thread. It may sleep.
+/// Called with each request's method and path, on that connection's own thread. It may sleep. A request for an object's first byte
+/// counts as a `HEAD`, as `etg` asks in that way whether an object exists.
 type Judge = dyn Fn(&str, &str) -> Fate + Send + Sync;
 
 /// A proxy on loopback. Dropping it stops it from taking connections.
@@ -86,7 +87,9 @@ fn forward_requests(
     let mut requests = BufReader::new(client);
     while let Some((head, body)) = read_request(&mut requests)? {
         let mut words = head.split(' ');
-        let fate = judge(words.next().unwrap_or_default(), words.next().unwrap_or_default());
+        let (method, path) = (words.next().unwrap_or_default(), words.next().unwrap_or_default());
+        let is_look = head.to_lowercase().contains("\r\nrange: bytes=0-0\r\n");
+        let fate = judge(if is_look { "HEAD" } else { method }, path);
         let request = [head.as_bytes(), &body].concat();
         let status = match fate {
             Fate::Pass => {
@@ -101,7 +104,11 @@ fn forward_requests(
                 status
             }
         };
-        let reply = format!("HTTP/1.1 {status} \r\nETag: \"0\"\r\nContent-Length: 0\r\n\r\n");
+        let has_code = status == 404 && method != "HEAD";
+        let body = if has_code { "<Error><Code>NoSuchKey</Code></Error>" } else { "" };
+        let length = body.len();
+        let reply =
+            format!("HTTP/1.1 {status} \r\nETag: \"0\"\r\nContent-Length: {length}\r\n\r\n{body}");
         client.write_all(reply.as_bytes())?;
     }
     Ok(())

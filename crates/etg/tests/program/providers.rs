@@ -1,7 +1,8 @@
 //! Buckets of other providers than Amazon, buckets with defects, and requests that hang.
 
 use std::collections::BTreeSet;
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_harness::{Azurite, Fate, S3};
@@ -73,6 +74,39 @@ fn a_bucket_without_bulk_deletion_is_refused_until_that_is_turned_off() {
     let bucket = MockBucket::start(Flavour::NoBulkDelete);
     assert!(world_on(&bucket, &[]).etg(INIT).fails().contains("AWS_DISABLE_BULK_DELETE=true"));
     world_on(&bucket, &[("AWS_DISABLE_BULK_DELETE", "true".into())]).etg(INIT).succeeds();
+}
+
+/// A proxy that has lost its route answers 404, and a maintenance page 200.
+#[test]
+fn nothing_is_given_up_and_no_node_exits_for_the_answers_of_a_proxy() {
+    for status in [404, 200] {
+        // So many of the next calls are answered by the proxy, and one in so many after those.
+        let [burst, period, calls] = [0, usize::MAX, 1].map(|it| Arc::new(AtomicUsize::new(it)));
+        let (left, every) = (burst.clone(), period.clone());
+        let bucket = MockBucket::intercepted(Flavour::NoBulkDelete, move |_| {
+            let is_foreign = left.fetch_update(Relaxed, Relaxed, |it| it.checked_sub(1)).is_ok()
+                || calls.fetch_add(1, Relaxed).is_multiple_of(every.load(Relaxed));
+            is_foreign.then(|| (status, "<html><body>Back soon</body></html>".into()))
+        });
+        let world = world_on(&bucket, &[("AWS_DISABLE_BULK_DELETE", "true".into())]);
+        let sender = Sender::new();
+        let mut up =
+            world.up_receiving(&sender, "--reach-time 300ms --hold 0s --no-restart --run-dir run");
+        sender.send(&[exception(1)]);
+        up.runs_until("the first trace", || cat(&world, "").0.len() == 1);
+        period.store(7, Relaxed);
+        for trace in 2..=10 {
+            sender.send(&[exception(trace)]);
+        }
+        let said = world.etg("accept-gap --store store --yes").exits_with_stdout();
+        let said = String::from_utf8(said).unwrap();
+        assert!(said.contains("nothing that is needed") || said.is_empty(), "{said}");
+        burst.store(100, Relaxed);
+        up.runs_until("the end of the outage", || burst.load(Relaxed) == 0);
+        period.store(usize::MAX, Relaxed);
+        up.runs_until("all traces", || cat(&world, "").0.len() == 10);
+        assert!(world.nodes().iter().all(|it| it.is_alive()), "{}", up.stderr());
+    }
 }
 
 #[test]

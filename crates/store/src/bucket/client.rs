@@ -6,6 +6,8 @@
 //! so those are never hedged.
 
 use std::fmt;
+use std::iter::successors;
+use std::mem::replace;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -13,11 +15,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use http::StatusCode;
 use object_store::path::Path;
 use object_store::{
     Attribute, CopyOptions, Error, GetOptions, GetRange, GetResult, GetResultPayload, ListResult,
     MultipartUpload, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload,
-    PutResult, Result,
+    PutResult, Result, RetryError,
 };
 
 use super::credentials::Generation;
@@ -26,6 +29,9 @@ use crate::Provider;
 
 /// The metadata that names the call which has created an object. Azure allows only letters and digits here.
 const CREATOR: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("etgcreator"));
+
+/// An empty object may be deleted between the two requests for it, but hardly so many times.
+const LOOKS_MAX: usize = 3;
 
 type Items<T> = BoxStream<'static, Result<T>>;
 
@@ -80,19 +86,34 @@ impl Client {
         self.generation.retrying(|| self.hedging.request(class, &send)).await
     }
 
+    /// Finds out about an object without its content. The 404 for a `HEAD` has no code to show that it is the bucket's, so this asks
+    /// for the first byte, at the same price. Only an empty object, which has none, takes a `HEAD` too.
     async fn look_at(&self, name: &Path) -> Result<GetResult> {
-        self.open(name, GetOptions::new().with_head(true)).await
+        for _ in 0..LOOKS_MAX {
+            match self.open(name, GetOptions::new().with_range(Some(0..1))).await {
+                Ok(mut found) => {
+                    // A connection is used again only once its answer is read.
+                    let nothing = GetResultPayload::Stream(stream::empty().boxed());
+                    if let GetResultPayload::Stream(body) = replace(&mut found.payload, nothing) {
+                        tokio::spawn(body.count());
+                    }
+                    return Ok(found);
+                }
+                Err(error) if !may_be_empty(&error) => return Err(error),
+                Err(_) => {}
+            }
+            match self.open(name, GetOptions::new().with_head(true)).await {
+                Err(Error::NotFound { .. }) => {}
+                found => return found,
+            }
+        }
+        let source = format!("the answers about {name} contradict each other").into();
+        Err(Error::Generic { store: "bucket", source })
     }
 
     async fn open(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
         let get = |_| self.objects.get_opts(name, options.clone());
-        let opened = self.generation.retrying(|| self.hedging.request(Class::READ, get)).await;
-        opened.map_err(|error| match error {
-            Error::NotFound { source, .. } if is_bucket_away(&source.to_string()) => {
-                Error::Generic { store: "bucket", source }
-            }
-            error => error,
-        })
+        self.generation.retrying(|| self.hedging.request(Class::READ, get)).await
     }
 
     /// Has the body of `object` go on over a new request wherever it stalls.
@@ -173,10 +194,14 @@ impl Client {
     }
 }
 
-/// Whether the `answer` with the status 404 is about the whole bucket. A server says that while its volume is not mounted, so
-/// it shows nothing about the object. The first code is S3's and Google's, and the second Azure's.
-fn is_bucket_away(answer: &str) -> bool {
-    ["<Code>NoSuchBucket<", "<Code>ContainerNotFound<"].iter().any(|code| answer.contains(code))
+/// Whether a request for an object's first byte may have failed with this `error` for lack of one. Some servers then ignore the
+/// range, which the library finds only after the request.
+fn may_be_empty(error: &Error) -> bool {
+    let mut causes = successors(Some::<&dyn std::error::Error>(error), |it| it.source());
+    match causes.find_map(|it| it.downcast_ref::<RetryError>()) {
+        Some(request) => request.status() == Some(StatusCode::RANGE_NOT_SATISFIABLE),
+        None => matches!(error, Error::Generic { .. }),
+    }
 }
 
 async fn with_first_item<T: Send + 'static>(items: Items<T>) -> Result<(Option<T>, Items<T>)> {
@@ -208,9 +233,10 @@ impl ObjectStore for Client {
             let size = self.look_at(name).await?.meta.size;
             options.range = (size > *bytes).then(|| GetRange::Offset(size - bytes));
         }
-        let has_body = !options.head;
-        let object = self.open(name, options).await?;
-        Ok(if has_body { self.with_hedged_body(name, object) } else { object })
+        if options.head {
+            return self.look_at(name).await;
+        }
+        Ok(self.with_hedged_body(name, self.open(name, options).await?))
     }
 
     fn list(&self, prefix: Option<&Path>) -> Items<ObjectMeta> {

@@ -8,18 +8,20 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 
+use super::answers;
 use super::counts::{RequestCounts, RequestKind};
 use super::credentials::Renewable;
 use super::hedging::Hedging;
 
 impl RequestKind {
     fn of(request: &HttpRequest) -> Self {
-        // Only a listing has a prefix: every listing of ours names a folder.
         let query = request.uri().query().unwrap_or_default();
         match request.method().as_str() {
             "PUT" => Self::Write,
             "POST" | "DELETE" => Self::Delete,
-            _ if query.split('&').any(|it| it.starts_with("prefix=")) => Self::List,
+            _ if query.split('&').any(|it| ["list-type=2", "comp=list"].contains(&it)) => {
+                Self::List
+            }
             _ => Self::Read,
         }
     }
@@ -56,6 +58,7 @@ impl HttpService for Metered {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (counts, kind) = (RequestCounts::of_process(), RequestKind::of(&request));
         counts.count_sent(kind);
+        let method = request.method().clone();
         let response = self.client.execute(request).await?;
         let is_throttled = matches!(response.status().as_u16(), 429 | 503);
         if is_throttled {
@@ -66,6 +69,6 @@ impl HttpService for Metered {
         if matches!(response.status().as_u16(), 400 | 401 | 403) {
             self.meter.credentials.renew_rejected().await;
         }
-        Ok(response)
+        answers::believed(kind, &method, response).await
     }
 }

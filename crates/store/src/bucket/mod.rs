@@ -2,6 +2,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
+//! | `answers` | Tells the bucket's own answers from a proxy's |
 //! | `client` | The object store that hedges reads and creates, and settles a refused create |
 //! | `credentials`, `lazy_client` | Renews credentials in the background, and after a rejection |
 //! | `google`, `federation`, `json_call` | Google's external accounts, and the settings of its buckets |
@@ -10,6 +11,7 @@
 //! | `prefixes` | Lists a part of a folder |
 //! | `probe` | The test of a bucket at the start |
 
+mod answers;
 mod client;
 mod counts;
 mod credentials;
@@ -26,8 +28,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
-use object_store::azure::{AzureCredential, MicrosoftAzureBuilder};
-use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::azure::{AzureConfigKey, AzureCredential, MicrosoftAzureBuilder};
+use object_store::gcp::{GoogleCloudStorageBuilder, GoogleConfigKey};
 use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -102,6 +104,28 @@ impl Store {
     }
 }
 
+/// What tells apart two buckets of `provider` that have one name: their endpoint or their account, as the variables give it.
+pub(crate) fn server_of(provider: Provider) -> String {
+    let text = match provider {
+        Provider::S3 => Some(s3_endpoint(&AmazonS3Builder::from_env())),
+        Provider::Google => {
+            GoogleCloudStorageBuilder::from_env().get_config_value(&GoogleConfigKey::BaseUrl)
+        }
+        Provider::Azure => {
+            let builder = MicrosoftAzureBuilder::from_env();
+            let keys = [AzureConfigKey::AccountName, AzureConfigKey::Endpoint];
+            Some(keys.iter().filter_map(|it| builder.get_config_value(it)).collect())
+        }
+    };
+    text.unwrap_or_default().trim_end_matches('/').to_lowercase()
+}
+
+fn s3_endpoint(builder: &AmazonS3Builder) -> String {
+    // `AWS_ENDPOINT_URL_S3` wins over `AWS_ENDPOINT`.
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    keys.iter().find_map(|it| builder.get_config_value(it)).unwrap_or_default()
+}
+
 fn shared(
     bucket: impl ObjectStore + PaginatedListStore,
     credentials: Arc<dyn Renewable>,
@@ -113,9 +137,7 @@ fn shared(
 fn s3_from_env() -> Result<AmazonS3Builder, StoreError> {
     let builder = AmazonS3Builder::from_env();
     let setting = |key| builder.get_config_value(&key).unwrap_or_default();
-    // `AWS_ENDPOINT_URL_S3` wins over `AWS_ENDPOINT`.
-    let endpoint = builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint);
-    let endpoint = endpoint.unwrap_or_else(|| setting(AmazonS3ConfigKey::Endpoint));
+    let endpoint = s3_endpoint(&builder);
     // The endpoint is part of every failed request's error, so credentials in it would be logged.
     if endpoint.contains('@') {
         return Err(StoreError::Unsuitable(

@@ -58,6 +58,9 @@ impl MockBucket {
                 let is_whole = request.as_reader().read_to_end(&mut body).is_ok();
                 let call = Call { url: request.url(), body: &body, request: &request };
                 let (status, body, mut headers) = match intercept(&call) {
+                    Some((status, body)) if body.starts_with("<html") => {
+                        (status, body.into(), vec![("Content-Type", "text/html".into())])
+                    }
                     Some((status, body)) => (status, body.into(), vec![]),
                     None if is_whole => answer(flavour, &mut objects, &call),
                     None => refusal(400, "IncompleteBody"),
@@ -108,7 +111,7 @@ fn answer(flavour: Flavour, objects: &mut Objects, call: &Call<'_>) -> Reply {
         }
         ("PUT", Some(_)) if is_create => refusal(412, "PreconditionFailed"),
         ("PUT", _) => (200, objects.insert(name, body).map(|_| vec![]).unwrap_or_default(), vec![]),
-        ("DELETE", _) => (if objects.remove(&name).is_some() { 204 } else { 404 }, vec![], vec![]),
+        ("DELETE", Some(_)) => (204, objects.remove(&name).map(|_| vec![]).unwrap(), vec![]),
         ("POST", _) if flavour == Flavour::NoBulkDelete => refusal(501, "NotImplemented"),
         ("POST", _) => refusal(403, "AccessDenied"),
         (_, None) => refusal(404, "NoSuchKey"),

@@ -20,8 +20,6 @@ enum Fate {
     Unanswered,
     /// It is refused as S3 does while another write is under way.
     Conflict,
-    /// It gets the status 404 with this body.
-    Missing(&'static str),
     /// Its answer stops after so many chunks or names.
     StallsAfter(usize),
 }
@@ -77,9 +75,6 @@ impl ObjectStore for Scripted {
 
     async fn get_opts(&self, name: &Path, options: GetOptions) -> Result<GetResult> {
         let fate = self.begin().await;
-        if let Fate::Missing(body) = fate {
-            return Err(Error::NotFound { path: name.to_string(), source: body.into() });
-        }
         let mut object = self.objects.get_opts(name, options.clone()).await?;
         let bytes = self.objects.get_opts(name, options).await?.bytes().await?;
         let body = stream::iter(bytes).map(|byte| Ok(vec![byte].into())).boxed();
@@ -171,20 +166,6 @@ async fn a_new_client_hedges_after_a_second() {
     let (absent, time) = timed(read(&client, "absent")).await;
     assert!(matches!(absent, Err(Error::NotFound { .. })));
     assert_eq!(time, Duration::from_secs(1 + 2) + USUAL);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_object_is_not_called_absent_while_its_bucket_is() {
-    let (client, bucket) = warm().await;
-    for (body, is_absent) in [
-        ("<Error><Code>NoSuchKey</Code><Key>NoSuchBucket</Key></Error>", true),
-        ("<Error><Code>NoSuchBucket</Code></Error>", false),
-        ("<Error><Code>ContainerNotFound</Code></Error>", false),
-    ] {
-        bucket.script([Fate::Missing(body)]);
-        let error = read(&client, "plan").await.unwrap_err();
-        assert_eq!(matches!(error, Error::NotFound { .. }), is_absent, "{body}");
-    }
 }
 
 #[tokio::test(start_paused = true)]
