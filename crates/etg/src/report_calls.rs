@@ -5,6 +5,8 @@
 //! signed with HMAC-SHA-256, under a key that only those have who can read the store. The answer's signature covers
 //! the question, which has a random number, so an old answer cannot be passed off as new.
 //!
+//! The key also covers the store's [`Place`]. A copy of a store has the reports of the original's receivers, whose ends are not its own.
+//!
 //! ```text
 //! GET /report/HEX      where HEX is  signature | random number | question
 //! 200 OK               with the body  signature | answer
@@ -22,6 +24,8 @@ use etg_store::Manifest;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::node::place::Place;
+
 /// An answer takes about 200 bytes.
 const ANSWER_BYTES_MAX: u64 = 4 << 10;
 /// What the signature of a question covers beside it. That of an answer covers the question's hex digits.
@@ -32,8 +36,9 @@ const OF_QUESTION: &str = "?";
 pub struct Key(hmac::Key);
 
 impl Key {
-    pub fn of(manifest: &Manifest) -> Self {
-        let ids = [manifest.id, manifest.log.map_or(0, |it| it.id)].map(u64::to_be_bytes);
+    pub fn of(manifest: &Manifest, Place { location, server }: Place) -> Self {
+        let log_id = manifest.log.map_or(0, |it| it.id);
+        let ids = [manifest.id, log_id, location.into(), server.into()].map(u64::to_be_bytes);
         Self(hmac::Key::new(hmac::HMAC_SHA256, ids.as_flattened()))
     }
 
@@ -67,9 +72,12 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(manifest: &Manifest) -> Result<Self> {
+    pub fn new(manifest: &Manifest, place: Place) -> Result<Self> {
         let http = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none());
-        Ok(Self { http: http.no_proxy().tls_certs_only([]).build()?, key: Key::of(manifest) })
+        Ok(Self {
+            http: http.no_proxy().tls_certs_only([]).build()?,
+            key: Key::of(manifest, place),
+        })
     }
 }
 
@@ -90,6 +98,16 @@ impl Caller for Client {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copy_of_a_store_has_another_key() {
+        let bounds = etg_core::Bounds { reach: etg_core::Distance::millis(1), lookback: None };
+        let manifest = Manifest::new(1, Vec::new(), etg_core::Settings::new(bounds, Vec::new()));
+        let key = |location, server| Key::of(&manifest, Place { location, server });
+        let signed = key(1, 1).sign("", &7_u8);
+        let verified = [key(1, 1), key(2, 1), key(1, 2)].map(|it| it.verify("", &signed));
+        assert_eq!(verified, [Some(7_u8), None, None]);
+    }
 
     #[test]
     fn a_message_counts_only_unchanged_under_its_key_and_for_its_question() {

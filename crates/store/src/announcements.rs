@@ -1,14 +1,15 @@
 //! How collectors and assemblers find each other without a list.
 //!
 //! An announcement is an empty object whose name has all the information, so one listing finds all nodes. Its node writes it
-//! again every minute, and deletes it when it stops. That of a lost node expires by the store's own dates, so no two clocks need
-//! agree. Announcements decide only which node does the work.
+//! again every minute, and deletes it when it stops. That of a lost node expires as its date stands still while others
+//! change, so no clock need be right. Announcements decide only which node does the work.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 
 use crate::{Store, StoreError};
 
@@ -35,30 +36,37 @@ pub struct Announcement {
     pub address: SocketAddr,
     /// A hash of the store's location. A copy of a store has the announcements of its original, whose nodes must get no work from it.
     pub location: u32,
+    /// A hash of the way by which the node reaches that. A copy at another server has the same location. Nodes of version 15 or earlier
+    /// do not say, and pass over an announcement that does.
+    pub server: Option<u32>,
 }
 
 impl Announcement {
     /// How often a node writes its announcement.
     pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
-    /// An announcement has expired once it is this much older than the newest.
+    /// An announcement has expired once another is renewed this much later.
     pub const LIFETIME: Duration = Duration::from_secs(150);
 
     fn name(&self) -> Path {
-        let Self { joined_millis, role, address, location } = self;
+        let Self { joined_millis, role, address, location, server } = self;
         let (ip, port) = (address.ip(), address.port());
-        Path::from(NODES).join(format!("{role}_{ip}_{port}_{joined_millis}_{location:08x}"))
+        let server = server.map(|it| format!("_{it:08x}")).unwrap_or_default();
+        Path::from(NODES).join(format!("{role}_{ip}_{port}_{joined_millis}_{location:08x}{server}"))
     }
 
     fn parse(name: &Path) -> Option<Self> {
-        let [role, ip, port, joined, location] = Vec::from_iter(name.filename()?.split('_'))[..]
-        else {
-            return None;
-        };
+        let fields = Vec::from_iter(name.filename()?.split('_'));
+        let [role, ip, port, joined, location, ref server @ ..] = fields[..] else { return None };
         Some(Self {
             joined_millis: joined.parse().ok()?,
             role: role.parse().ok()?,
             address: SocketAddr::new(ip.parse().ok()?, port.parse().ok()?),
             location: u32::from_str_radix(location, 16).ok()?,
+            server: match server {
+                [] => None,
+                [server] => Some(u32::from_str_radix(server, 16).ok()?),
+                _ => return None,
+            },
         })
     }
 }
@@ -75,21 +83,12 @@ impl Store {
         self.delete(&announcement.name()).await
     }
 
-    /// The announcements that are in force, and those that have expired. Both are in the order of joining.
-    pub async fn announcements(&self) -> Result<[Vec<Announcement>; 2], StoreError> {
+    /// All announcements in the order of joining, each with the store's date of its last renewal.
+    pub async fn announcements(&self) -> Result<BTreeMap<Announcement, SystemTime>, StoreError> {
         let listing = self.objects.list_with_delimiter(Some(&NODES.into())).await?.objects;
-        let mut dated = Vec::from_iter(
-            listing
-                .iter()
-                .filter_map(|it| Some((Announcement::parse(&it.location)?, it.last_modified))),
-        );
-        dated.sort();
-        let newest = dated.iter().map(|&(_, written)| written).max();
-        let mut sorted = [Vec::new(), Vec::new()];
-        for (announcement, written) in dated {
-            sorted[usize::from(Some(written + Announcement::LIFETIME) < newest)].push(announcement);
-        }
-        Ok(sorted)
+        let dated =
+            |it: ObjectMeta| Some((Announcement::parse(&it.location)?, it.last_modified.into()));
+        Ok(listing.into_iter().filter_map(dated).collect())
     }
 
     /// Tells the assemblers that a node has come or gone. The `nonce` must be random.
@@ -105,37 +104,24 @@ impl Store {
 
 #[cfg(test)]
 mod tests {
-    use std::time::SystemTime;
-
-    use etg_core::{Bounds, Distance, Settings};
-
     use super::*;
-    use crate::{Location, Manifest};
 
     #[tokio::test]
-    async fn an_announcement_expires_beside_a_much_newer_one_and_is_back_once_it_is_renewed() {
-        let folder = tempfile::tempdir().unwrap();
-        let store = Location::Folder(folder.path().into()).create().unwrap();
-        let settings =
-            Settings::new(Bounds { reach: Distance::millis(1), lookback: None }, Vec::new());
-        store.initialise(&Manifest::new(1, Vec::new(), settings)).await.unwrap();
-        let [first, second] =
-            [(1, "[fd00::1]:7400"), (2, "10.0.0.2:7400")].map(|(joined_millis, address)| {
-                Announcement {
-                    joined_millis,
-                    role: NodeRole::Collector,
-                    address: address.parse().unwrap(),
-                    location: 7,
-                }
-            });
-        store.announce(&first).await.unwrap();
+    async fn announcements_of_this_version_and_of_earlier_ones_are_listed_in_the_order_of_joining()
+    {
+        let store = Store::in_memory();
+        let nodes = [(1, "[fd00::1]:7400", None), (2, "10.0.0.2:7400", Some(8))];
+        let nodes = nodes.map(|(joined_millis, address, server)| Announcement {
+            joined_millis,
+            role: NodeRole::Collector,
+            address: address.parse().unwrap(),
+            location: 7,
+            server,
+        });
+        for node in nodes.iter().rev() {
+            store.announce(node).await.unwrap();
+        }
         store.ring_for_nodes(1).await.unwrap();
-        let file = std::fs::File::open(folder.path().join(first.name().as_ref())).unwrap();
-        file.set_modified(SystemTime::now() - 2 * Announcement::LIFETIME).unwrap();
-        assert_eq!(store.announcements().await.unwrap(), [vec![first], vec![]]);
-        store.announce(&second).await.unwrap();
-        assert_eq!(store.announcements().await.unwrap(), [vec![second], vec![first]]);
-        store.announce(&first).await.unwrap();
-        assert_eq!(store.announcements().await.unwrap(), [vec![first, second], vec![]]);
+        assert_eq!(Vec::from_iter(store.announcements().await.unwrap().into_keys()), nodes);
     }
 }

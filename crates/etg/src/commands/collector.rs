@@ -18,6 +18,7 @@ use crate::flags::folder::files_of;
 use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::members::REFRESH_INTERVAL;
+use crate::node::place::Place;
 use crate::node::{NodeFlags, boot_time, supervised, terminated};
 use crate::report_calls;
 
@@ -73,7 +74,9 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
             args.streams.check(&manifest)?;
             let source =
                 args.streams.open_log(location, &manifest).await?.source(args.end.ending());
-            Box::new(source.asking(Arc::new(report_calls::Client::new(&manifest)?)))
+            Box::new(
+                source.asking(Arc::new(report_calls::Client::new(&manifest, Place::of(location))?)),
+            )
         }
         None if let Some(Source::Folder(folder)) = source => {
             args.streams.check(&manifest)?;

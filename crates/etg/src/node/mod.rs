@@ -9,6 +9,7 @@ pub mod following;
 pub mod identity;
 pub mod members;
 pub mod metrics;
+pub mod place;
 pub mod shard_threads;
 pub mod supervised;
 pub mod suspension;

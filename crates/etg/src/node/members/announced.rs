@@ -13,6 +13,9 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 
+use super::renewals::Renewals;
+use crate::node::place::Place;
+
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// A node that stops waits no longer for the store. Its announcement then expires.
 const WITHDRAWAL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -20,32 +23,22 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// After an outage of the store, all running nodes have renewed their announcements within this time.
 const RECOVERY_TIME: Duration = Duration::from_secs(30);
 
-/// See [`Announcement::location`].
-fn hash_of(location: &Location) -> u32 {
-    let text = match location {
-        Location::Folder(path) => path.canonicalize().unwrap_or(path.clone()).display().to_string(),
-        bucket => bucket.to_string(),
-    };
-    xxhash_rust::xxh3::xxh3_64(text.as_bytes()) as u32
-}
-
 /// The announcements of the store at one location.
 #[derive(Clone)]
 pub struct Board {
     store: Store,
-    location: u32,
+    place: Place,
 }
 
 impl Board {
     pub fn new(store: &Store, location: &Location) -> Self {
-        Self { store: store.clone(), location: hash_of(location) }
+        Self { store: store.clone(), place: Place::of(location) }
     }
 
     /// The nodes that may be running, in the order of their joining.
     pub async fn nodes(&self) -> Result<Vec<Announcement>, StoreError> {
-        let [mut nodes, _] = self.store.announcements().await?;
-        nodes.retain(|it| it.location == self.location);
-        Ok(nodes)
+        let nodes = self.store.announcements().await?.into_keys();
+        Ok(nodes.filter(|it| it.location == self.place.location).collect())
     }
 
     /// Withdraws the announcements of the nodes that have died on this machine, which has the address `host`.
@@ -59,13 +52,22 @@ impl Board {
         let dead = Vec::from_iter(join_all(own.map(is_dead)).await.into_iter().flatten());
         if !dead.is_empty() {
             try_join_all(dead.iter().map(|it| self.store.withdraw(it))).await?;
-            self.ring().await?;
+            _ = timeout(WITHDRAWAL_TIMEOUT, self.ring()).await;
         }
         Ok(())
     }
 
-    async fn ring(&self) -> Result<(), StoreError> {
-        self.store.ring_for_nodes(fastrand::u64(..)).await
+    /// Returns once the bell has rung. Google takes one write of a name a second, so the ring of any other node will do.
+    async fn ring(&self) {
+        let mut first_heard = None;
+        while self.store.ring_for_nodes(fastrand::u64(..)).await.is_err() {
+            first_heard = first_heard.or(self.store.last_ring_for_nodes().await.ok());
+            sleep(RETRY_INTERVAL.mul_f64(0.5 + fastrand::f64())).await;
+            let heard = self.store.last_ring_for_nodes().await.ok();
+            if first_heard.zip(heard).is_some_and(|(first, now)| first != now) {
+                return;
+            }
+        }
     }
 }
 
@@ -77,8 +79,9 @@ pub struct Presence {
 
 impl Presence {
     pub fn new(board: Board, role: NodeRole, address: SocketAddr) -> Self {
-        let (joined_millis, location) = (etg_status::now_millis(), board.location);
-        Self { board, own: Announcement { joined_millis, role, address, location } }
+        let (joined_millis, Place { location, server }) = (etg_status::now_millis(), board.place);
+        let own = Announcement { joined_millis, role, address, location, server: Some(server) };
+        Self { board, own }
     }
 
     /// Returns once this node is announced, in the place of any earlier one at its address.
@@ -86,15 +89,16 @@ impl Presence {
         let Board { store, .. } = &self.board;
         let attempt = async || {
             store.announce(&self.own).await?;
-            let mut earlier = store.announcements().await?.concat();
+            let mut earlier = Vec::from_iter(store.announcements().await?.into_keys());
             earlier.retain(|it| it.address == self.own.address && *it != self.own);
-            try_join_all(earlier.iter().map(|it| store.withdraw(it))).await?;
-            self.board.ring().await
+            try_join_all(earlier.iter().map(|it| store.withdraw(it))).await
         };
         while let Err(error) = attempt().await {
             warn!("waiting to announce this node: {error}");
             sleep(RETRY_INTERVAL).await;
         }
+        let board = self.board.clone();
+        tokio::spawn(async move { board.ring().await });
     }
 
     /// Keeps the announcement from expiring.
@@ -107,7 +111,7 @@ impl Presence {
             }
             // This node was paused or cut off, and the others may have given it up.
             if renewed_at.elapsed() + RECOVERY_TIME > Announcement::LIFETIME {
-                _ = self.board.ring().await;
+                self.board.ring().await;
             }
         }
     }
@@ -115,7 +119,8 @@ impl Presence {
     pub async fn withdraw(&self) {
         let withdraw = async {
             self.board.store.withdraw(&self.own).await?;
-            self.board.ring().await
+            self.board.ring().await;
+            Ok::<_, StoreError>(())
         };
         if !matches!(timeout(WITHDRAWAL_TIMEOUT, withdraw).await, Ok(Ok(()))) {
             warn!(
@@ -128,6 +133,9 @@ impl Presence {
 /// Follows the announcements.
 pub struct Lookout {
     board: Board,
+    /// The address that the observer announces, if any.
+    own: Option<SocketAddr>,
+    renewals: Renewals,
     nodes: Vec<Announcement>,
     /// When they were last listed, and the bell's number just before that.
     listed: Option<(Instant, u64)>,
@@ -136,8 +144,9 @@ pub struct Lookout {
 }
 
 impl Lookout {
-    pub fn new(board: Board) -> Self {
-        Self { board, nodes: Vec::new(), listed: None, failed_at: None, has_warned: false }
+    pub fn new(board: Board, own: Option<SocketAddr>) -> Self {
+        let (renewals, nodes, listed, failed_at, has_warned) = Default::default();
+        Self { board, own, renewals, nodes, listed, failed_at, has_warned }
     }
 
     /// The addresses of the nodes of `role`, as of the last look.
@@ -153,7 +162,7 @@ impl Lookout {
     }
 
     async fn try_look(&mut self) -> Result<(), StoreError> {
-        let Board { store, location } = &self.board;
+        let Board { store, place } = &self.board;
         let ring = store.last_ring_for_nodes().await?;
         let is_fresh = |(at, heard): (Instant, u64)| {
             heard == ring && at.elapsed() < Announcement::RENEWAL_INTERVAL
@@ -161,12 +170,13 @@ impl Lookout {
         if store.is_billed() && self.listed.is_some_and(is_fresh) {
             return Ok(());
         }
-        let [mut nodes, mut expired] = store.announcements().await?;
+        let is_own = |it: &Announcement| Some(it.address) == self.own;
+        let mut expired = self.renewals.add(store.announcements().await?, is_own, Instant::now());
         if self.failed_at.is_some_and(|it| it.elapsed() < RECOVERY_TIME) {
-            nodes.extend(expired.drain(..).filter(|it| self.nodes.contains(it)));
-            nodes.sort();
+            expired.retain(|it| !self.nodes.contains(it));
         }
-        if let Some(other) = nodes.iter().find(|it| it.location != *location)
+        let in_force = || self.renewals.nodes().filter(|it| expired.binary_search(&it.0).is_err());
+        if let Some((other, _)) = in_force().find(|it| it.0.location != place.location)
             && !std::mem::replace(&mut self.has_warned, true)
         {
             warn!(
@@ -175,8 +185,53 @@ impl Lookout {
                 other.role, other.address
             );
         }
-        nodes.retain(|it| it.location == *location);
-        (self.nodes, self.listed) = (nodes, Some((Instant::now(), ring)));
+        // A node with another way to the store may have the original of this copy, until it is seen to write here.
+        let is_member = |(node, is_proven): &(Announcement, bool)| {
+            node.location == place.location && (*is_proven || node.server == Some(place.server))
+        };
+        self.nodes = in_force().filter(is_member).map(|it| it.0).collect();
+        self.listed = Some((Instant::now(), ring));
         try_join_all(expired.iter().map(|it| store.withdraw(it))).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_node_joins_although_the_bell_cannot_be_written() {
+        let folder = tempfile::tempdir().unwrap();
+        let location = Location::Folder(folder.path().into());
+        let bounds = etg_core::Bounds { reach: etg_core::Distance::millis(1), lookback: None };
+        let (store, settings) =
+            (location.create().unwrap(), etg_core::Settings::new(bounds, vec![]));
+        store.initialise(&etg_store::Manifest::new(1, Vec::new(), settings)).await.unwrap();
+        std::fs::create_dir_all(folder.path().join("nodes/bell/taken")).unwrap();
+        let address = ([10, 0, 0, 1], 7400).into();
+        let presence = Presence::new(Board::new(&store, &location), NodeRole::Collector, address);
+        timeout(RECOVERY_TIME, presence.join()).await.unwrap();
+        assert!(store.ring_for_nodes(1).await.is_err());
+        assert_eq!(presence.board.nodes().await.unwrap(), [presence.own]);
+    }
+
+    #[tokio::test]
+    async fn a_node_with_another_way_to_the_store_is_a_member_only_once_it_is_seen_to_write_there()
+    {
+        let store = Store::new(Arc::new(InMemory::new()));
+        let board = |server| Board { store: store.clone(), place: Place { location: 1, server } };
+        let [near, far] = [1, 2].map(|it| {
+            Presence::new(board(it), NodeRole::Collector, ([10, 0, 0, it as u8], 7400).into())
+        });
+        let mut lookout = Lookout::new(board(1), None);
+        for expected in [1, 2] {
+            tokio::join!(near.join(), far.join());
+            lookout.look().await;
+            assert_eq!(lookout.addresses(NodeRole::Collector).count(), expected);
+        }
     }
 }

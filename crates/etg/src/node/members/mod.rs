@@ -3,6 +3,7 @@
 mod announced;
 mod directory;
 mod membership;
+mod renewals;
 
 pub use self::announced::{Board, Presence};
 pub use self::directory::{Directory, Member, MemberFlags, expand};
