@@ -17,7 +17,7 @@ use crate::flags::StoreFlag;
 #[derive(clap::Args)]
 pub struct ProbesFlag {
     /// Where to serve /healthz, and /readyz, which succeeds once the store has been opened
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = crate::flags::listening::listen_address)]
     probes: Option<SocketAddr>,
 }
 

@@ -80,12 +80,13 @@ imagePullPolicy: {{ . }}
 {{- end }}
 env:
   - {name: ETG_CONFIG, value: /etc/etg/config/etg.toml}
+  {{- /* If this is an IPv6 address, 0.0.0.0 in the configuration stands for [::]. */}}
+  - name: POD_IP
+    valueFrom: {fieldRef: {fieldPath: status.podIP}}
   {{- if eq .role "receiver" }}
   - name: POD_INDEX
     valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}
   {{- else if has .role (list "collector" "assembler") }}
-  - name: POD_IP
-    valueFrom: {fieldRef: {fieldPath: status.podIP}}
   {{- /* Kubernetes copies this label from the machine to its pods, if PodTopologyLabelsAdmission is on. */}}
   - name: ETG_ZONE
     valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}

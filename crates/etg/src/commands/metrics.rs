@@ -34,7 +34,7 @@ pub struct Args {
     #[command(flatten)]
     store: StoreFlag,
     /// Keep running, and serve /metrics, /healthz and /readyz here in plain HTTP
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = crate::flags::listening::listen_address)]
     serve: Option<SocketAddr>,
     /// Keep running, and send the totals to this OTLP receiver, such as http://collector:4317
     #[arg(long, value_name = "URL", value_parser = endpoint)]

@@ -3,6 +3,7 @@
 mod alerts;
 pub mod bounds;
 pub mod folder;
+pub mod listening;
 mod memory;
 pub mod policies;
 mod redaction;

@@ -36,13 +36,14 @@ use self::certificates::WatchedFiles;
 use self::ending::Watched;
 use self::members::{Board, Presence};
 use crate::allocator;
+use crate::flags::listening::{listen_address, reachable_at};
 use crate::flags::{MEMORY_DEFAULT, StoreFlag, TlsFlags, memory_bytes, tls};
 use crate::log::LogFlags;
 
 #[derive(clap::Args)]
 pub struct NodeFlags {
     /// The address to answer on. Any but loopback needs --tls. With --advertise, the default is 0.0.0.0:7400
-    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400")]
+    #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7400", value_parser = listen_address)]
     #[arg(default_value_if("advertise", ArgPredicate::IsPresent, "0.0.0.0:7400"))]
     pub listen: SocketAddr,
     /// Announce in the store that this node is at this address, on the port of --listen. Assemblers then need no list of nodes
@@ -63,7 +64,7 @@ pub struct NodeFlags {
     pub memory: u64,
     /// Where to serve /metrics, /healthz and /readyz, in plain HTTP [default: 127.0.0.1:7481 for a collector and
     /// 127.0.0.1:7482 for an assembler, or a free port if that is taken]
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = listen_address)]
     metrics: Option<SocketAddr>,
     #[command(flatten)]
     log: LogFlags,
@@ -116,10 +117,15 @@ pub fn stopped_by(kind: SignalKind, monitor: &Monitor) -> Result<impl Future<Out
 }
 
 impl NodeFlags {
+    /// The address that it binds.
+    fn socket(&self) -> SocketAddr {
+        reachable_at(self.listen, self.advertise)
+    }
+
     pub fn check_listen(&self) -> Result<()> {
         ensure!(
             self.advertise.is_none_or(|host| {
-                let own = self.listen.ip();
+                let own = self.socket().ip();
                 let is_reached =
                     host == own || !own.is_loopback() && (own.is_ipv6() || host.is_ipv4());
                 is_reached && self.listen.port() != 0
@@ -179,7 +185,7 @@ impl NodeFlags {
         manifest: &Manifest,
     ) -> Result<()> {
         suspension::await_address(self.listen.ip()).await;
-        let listener = TcpListener::bind(self.listen).await.with_context(|| {
+        let listener = TcpListener::bind(self.socket()).await.with_context(|| {
             format!("cannot listen on {}; is this node running already?", self.listen)
         })?;
         let credentials = self.credentials(manifest)?;

@@ -274,3 +274,18 @@ fn check_tries_everything_and_names_what_would_not_work() {
     site.configure("'{host}:7400'", "tls = 'tls'");
     assert_fails("", "refuses us");
 }
+
+#[test]
+fn a_node_in_a_pod_with_an_ipv6_address_listens_there() {
+    if std::net::TcpListener::bind("[::1]:0").is_err() {
+        return println!("SKIPPED: this machine has no IPv6");
+    }
+    let world = crate::harness::World::new(0);
+    world.etg("init --store store --request-log").succeeds();
+    let ports = [(); 2].map(|()| etg_harness::free_address().unwrap().replace("127.0.0.1:", ""));
+    let flags = format!("--listen 0.0.0.0:{} --metrics 0.0.0.0:{}", ports[0], ports[1]);
+    let command = format!("collector --store store --store-tls --advertise ::1 {flags}");
+    world.etg_with(&command, &[("POD_IP", "::1")]).runs_until("both ports", || {
+        ports.iter().all(|port| std::net::TcpStream::connect(format!("[::1]:{port}")).is_ok())
+    });
+}

@@ -11,8 +11,9 @@ use etg_store::{Location, Manifest, Store};
 use super::private_flags::PrivateFlags;
 use super::process::{Port, Process, Role, path_text};
 use crate::commands::export::{self, Forwarder};
-use crate::commands::receiver::{AccessFlags, RequestFlags, listen_address, log_bytes};
+use crate::commands::receiver::{AccessFlags, RequestFlags, log_bytes};
 use crate::flags::AlertFlags;
+use crate::flags::listening::listen_address;
 use crate::terminal::{BOLD, DIM};
 
 /// The ports on which OpenTelemetry's SDKs expect gRPC and HTTP. A receiver takes both on either.
