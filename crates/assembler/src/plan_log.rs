@@ -312,6 +312,12 @@ impl PlanLog {
         self.cached(plan.window).filter(is_as_good).map_or_else(|| self.insert(plan), Ok)
     }
 
+    /// Drops the plan of `window` from the cache, as a repair must before and after it tries a variant of that.
+    pub fn forget(&self, window: WindowId) {
+        let Cache { plans, total_bytes, .. } = &mut *self.cache.lock().unwrap();
+        *total_bytes -= plans.remove(&window).map_or(0, |it| it.1);
+    }
+
     /// The listing of `window`, if the cache has it.
     pub(crate) fn cached(&self, window: WindowId) -> Option<Arc<Listing>> {
         self.cache.lock().unwrap().plans.get(&window).map(|(listing, _)| listing.clone())

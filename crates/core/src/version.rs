@@ -2,7 +2,7 @@
 //!
 //! A version covers how objects are encoded, and no rules. A build has one set of rules, by which it decides every window,
 //! whichever version the window's [`Plan`](crate::Plan) names. So one store has plans of several versions, and a part that
-//! an older release has made may come out differently today. A repair then refuses it.
+//! an older release has made may come out differently today. A repair then goes by the part's records.
 //!
 //! # Invariants
 //!

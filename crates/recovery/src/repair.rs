@@ -2,7 +2,7 @@
 //!
 //! A part is a function of its plan and the streams, so it can be made again for as long as the streams
 //! have what its window read. It is published only if it has the digest of the part that it replaces.
-//! A part of an older version is made by today's rules too, and so is refused if a rule that bears on it has changed.
+//! Today's rules may give a part of an older version another digest. Its records and counts then [confirm it](crate::older_rules).
 //! A repair is safe beside a running cluster, in which it is just one more assembler.
 
 use std::collections::BTreeSet;
@@ -17,9 +17,11 @@ use etg_core::{
 use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CallError, Index};
 use etg_source::SourceError;
-use etg_span::{Shard, TraceId};
+use etg_span::{Format, Shard, TraceId};
 use etg_store::{PartStatus, PartWriter, Store, StoreError, StoredPlan};
 use etg_stream::{Interval, StreamId};
+
+use crate::older_rules::OlderPart;
 
 /// Names a part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,9 +71,9 @@ pub enum RebuildError {
     /// It came out with another digest. The text names the ranges that its window reads.
     #[error("it would not be what was output, so a stream has changed; restore lines {0}")]
     Differs(String),
-    /// It came out with another digest, and its plan is of this older version.
+    /// Its plan is of this older version, and neither its digest nor its records confirm what today's rules give.
     #[error(
-        "it was made under version {0}, and today's rules do not give the same part; restore it from a backup"
+        "it was made under version {0}, and too little is left of it to tell what those rules gave; restore it from a backup"
     )]
     OtherRules(Version),
     /// The streams no longer have what its window reads. The text says what they lack.
@@ -260,12 +262,31 @@ impl<'a> Repair<'a> {
             PartStatus::Absent if !is_finished => return Ok(false),
             _ => store.spare_digest(plan, shard).await?,
         };
-        if known.is_none() && !self.trusts_streams {
+        let is_older = plan.version < Version::NEWEST && plan.table.is_some();
+        // The hash of a line is that of its place, so only the digest shows a changed one.
+        let has_other_rules = is_older && self.assembler.manifest.input != Format::Lines;
+        if known.is_none() && is_older {
+            return Err(RebuildError::OtherRules(plan.version));
+        } else if known.is_none() && !self.trusts_streams {
             return Err(RebuildError::NoDigest);
         }
         let Gaps(mut gaps) = store.gaps(&self.assembler.manifest).await?;
         gaps.truncate(known.map_or(usize::MAX, |(_, gaps)| gaps as usize));
-        let part = self.remake(plan, shard, &Gaps(gaps), known.map(|it| it.0), guesses).await?;
+        let gaps = Gaps(gaps);
+        let part =
+            match (self.remake(plan, shard, &gaps, known.map(|it| it.0), guesses).await, summary) {
+                (
+                    Err(error @ (RebuildError::OtherRules(_) | RebuildError::TableIsGone)),
+                    PartStatus::Written(summary),
+                ) if has_other_rules => {
+                    let (assembler, plan) = (self.assembler, plan.clone());
+                    OlderPart { assembler, plan, shard, gaps, guesses }
+                        .remake(summary)
+                        .await?
+                        .ok_or(error)?
+                }
+                (part, _) => part?,
+            };
         // What seems damaged may be read later, or on another machine. So nothing goes before its successor is ready.
         let part = part.seal().await?;
         store.discard_part(plan, shard).await?;

@@ -25,7 +25,7 @@ use crate::part::{
     FOR_TABLE, HELD, Header, Loss, PageHeader, RECORDS, RESENT, SAMPLED, SAMPLED_RECORDS, SHARED,
     get_page, page_name, table_page,
 };
-use crate::records::encode;
+use crate::records::{RecordPage, encode};
 use crate::{Manifest, Section, Store, StoreError, StoredPlan};
 
 /// The size of a page of the records that a placeholder makes up.
@@ -154,6 +154,24 @@ impl Store {
         own_page.push(&content);
         let object = Envelope::new(&header, own_page);
         Ok(Placeholder { loss, summary, window, shard, object, pages })
+    }
+
+    /// All records of a part that has had this `output`, if its pages or the saved table still have them.
+    pub(crate) async fn salvaged_records(
+        &self,
+        plan: &StoredPlan,
+        shard: Shard,
+        output: OutputCounts,
+    ) -> Result<Option<Vec<RecordPage>>, StoreError> {
+        let (mut header, mut records) = (Header::default(), Records::default());
+        let (part, mut pages) = ((plan.window, shard), Vec::new());
+        let is_whole = self.salvage_pages(part, Some(output), &mut header, &mut records).await?
+            || self.salvage_saved(plan, shard, &mut records).await?;
+        for (name, checksum) in header.pages_in(FOR_TABLE, plan.window, shard) {
+            pages.push(self.record_page(&name, checksum).await?);
+        }
+        pages.extend(records.pages.into_iter().map(RecordPage));
+        Ok(is_whole.then_some(pages))
     }
 
     /// Makes `header` list the intact pages of records and saved rows that have the part's name, and notes in `records`

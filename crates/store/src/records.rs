@@ -53,7 +53,7 @@ impl ListedRecords {
 
 /// One page of them.
 #[derive(Debug)]
-pub struct RecordPage(Vec<u8>);
+pub struct RecordPage(pub(crate) Vec<u8>);
 
 /// Appends one element of the index `kind` to a page.
 pub(crate) fn encode(kind: IndexKind, key: TraceKey, element: &[u8], page: &mut Vec<u8>) {

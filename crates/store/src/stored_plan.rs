@@ -9,12 +9,12 @@ use etg_stream::Position;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::StoreError;
 use crate::envelope::{Envelope, in_blocks};
 use crate::error_groups::ErrorGroups;
 use crate::names::plan_name;
 use crate::plan_copies::copy_in;
 use crate::plan_format::{OutlineHeader, blocks_in, outline_start};
+use crate::{PartListing, StoreError};
 
 /// A plan that is in the store: the only kind from which a part can be written.
 #[derive(Clone, Debug, derive_more::Deref)]
@@ -29,6 +29,8 @@ pub struct StoredPlan {
     object: (u64, u64, u64),
     /// The bytes of the object that are at hand for the sake of their error spans, and where they start.
     pub(crate) fetched: (Bytes, u64),
+    /// See [`Self::following`].
+    pub(crate) listing: Option<Arc<PartListing>>,
 }
 
 /// As much of a plan's object as one shard needs. The leader sends it along with the call for a part.
@@ -55,7 +57,13 @@ impl StoredPlan {
     pub(crate) fn new(plan: Arc<Plan>, envelope: Envelope) -> Self {
         let (bytes, stand_in) = (envelope.bytes(), envelope.header());
         let object = (envelope.checksum(), bytes.len() as u64, outline_start(&envelope));
-        Self { plan, envelope, stand_in, object, fetched: (bytes, 0) }
+        Self { plan, envelope, stand_in, object, fetched: (bytes, 0), listing: None }
+    }
+
+    /// For a repair: this plan with the content of `variant`, whose part is to follow a `listing`. It keeps its checksum.
+    #[must_use]
+    pub fn following(&self, listing: Arc<PartListing>, variant: Plan) -> Self {
+        Self { plan: variant.into(), listing: Some(listing), ..self.clone() }
     }
 
     /// The plan of `window` in its `object`, unless that is damaged.

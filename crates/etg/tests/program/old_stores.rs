@@ -184,7 +184,7 @@ fn is_repaired(world: &World, lose: impl FnOnce()) -> bool {
     let mut repair = world.etg(&format!("repair --store store {streams}"));
     let is_repaired = repair.exits().success();
     let (said, repaired) = (repair.stderr(), window_objects(world));
-    assert!(is_repaired || said.contains("today's rules do not give the same part"), "{said}");
+    assert!(is_repaired || said.contains("to tell what those rules gave"), "{said}");
     assert!(!said.contains("stream has changed"), "{said}");
     assert_eq!(version_of(world), version);
     assert!(kept.iter().all(|(path, bytes)| repaired.get(path).is_none_or(|it| it == bytes)));
