@@ -1,6 +1,8 @@
 //! The link between a node and the `etg up` that started it, if any.
 
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 
@@ -32,4 +34,15 @@ pub fn die_with_supervisor() -> Result<()> {
 pub fn tell_supervisor(halt: &etg_leader::Halt) -> bool {
     // Truncate the text to fit into the pipe, which is read only after this process has exited.
     is_supervised() && write!(std::io::stdout(), "{:.1000}", halt.to_string()).is_ok()
+}
+
+/// A path that runs this very program. Its file may have been replaced with another release since it started.
+pub fn own_program() -> PathBuf {
+    const RUNNING: &str = "/proc/self/exe";
+    let identity = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    // The file's own path is preferred, as a process is named after the last part of that.
+    let is_running = |path: &PathBuf| {
+        identity(RUNNING.as_ref()).is_none_or(|running| identity(path) == Some(running))
+    };
+    std::env::current_exe().ok().filter(is_running).unwrap_or(RUNNING.into())
 }

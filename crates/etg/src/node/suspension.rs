@@ -122,9 +122,7 @@ pub fn restart_if_suspended() {
         exit(1);
     }
     warn!("this machine was suspended for {length:.1?}, so the node starts again");
-    // On Linux, the second name still leads to a program whose file was deleted or replaced.
-    let program = env::current_exe().ok().filter(|path| path.exists());
-    let mut command = Command::new(program.unwrap_or("/proc/self/exe".into()));
+    let mut command = Command::new(super::supervised::own_program());
     command.env(RESUMED, MACHINE.get().cloned().or_else(inherited_machine).unwrap_or_default());
     let mut arguments = env::args_os();
     let failure = command.arg0(arguments.next().unwrap_or_default()).args(arguments).exec();

@@ -15,7 +15,7 @@ use etg_store::{Manifest, ReaderKind, ReaderReport};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Process, Sender, World, wait_for};
-use crate::hold::{callee, cat, exception, span};
+use crate::hold::{callee, cat, exception};
 use crate::old_stores::{
     NEWEST, begins_as_then, lose_parts, resume, unpack, version_of, with_store,
 };
@@ -172,17 +172,33 @@ fn running_nodes_get_a_key_with_the_upgrade_that_does_not_follow_from_the_stores
 #[test]
 fn traces_stay_held_for_the_spans_that_an_earlier_release_has_learned_to_await() {
     for version in [14, 15] {
-        let (world, sender) = (unpack(version, "lessons"), Sender::new());
-        let mut up = world.up_receiving(&sender, "--reach-time 1s --lookback 10m --hold 10m");
-        let output = |trace: u32| {
-            cat(&world, "").0.into_iter().find(|it| it.starts_with(&format!("{trace}:")))
+        let world = unpack(version, "lessons");
+        // Span 1 is a root that has failed, and span 3 the child of span 2.
+        let write = |trace: u32, number: u64, kind: SpanKind| {
+            let is_root = number == 1;
+            let span = serde_json::json!({
+                "traceId": format!("{trace:032x}"), "spanId": format!("{number:016x}"),
+                "parentSpanId": if is_root { "" } else { "0000000000000002" },
+                "kind": kind as i32, "status": {"code": if is_root { 2 } else { 0 }},
+            });
+            let request =
+                serde_json::json!({"resourceSpans": [{"scopeSpans": [{"spans": [span]}]}]});
+            world.append(0, format!("{request}\n"));
         };
-        sender.send(&[exception(50)]);
-        up.runs_until("a new trace", || output(50).is_some());
-        assert_eq!([1, 2].map(output), [None, None], "version {version}");
-        sender.send(&[callee(1), span(2, 3, 2, SpanKind::Consumer)]);
-        up.runs_until("the held traces", || output(1).is_some() && output(2).is_some());
-        assert_eq!([1, 2].map(|it| output(it).unwrap()), ["1:1,2,3", "2:1,2,3,4"]);
+        let flags = "--input otlp-json --reach-time 1s --lookback 10m --hold 10m --collectors 1";
+        let mut up = world.up_live(flags);
+        let sizes = || {
+            let lines = world.etg("cat --store store --format lines").succeeds().stdout();
+            let lines = String::from_utf8(lines).unwrap();
+            [1, 2, 50].map(|trace| lines.matches(&format!("{trace:032x}|")).count())
+        };
+        write(50, 1, SpanKind::Server);
+        up.runs_until("a new trace", || sizes()[2] > 0);
+        assert_eq!(sizes(), [0, 0, 1], "version {version}");
+        write(1, 3, SpanKind::Server);
+        write(2, 3, SpanKind::Consumer);
+        up.runs_until("the held traces", || !sizes().contains(&0));
+        assert_eq!(sizes(), [3, 4, 1], "version {version}");
     }
 }
 
@@ -212,4 +228,25 @@ fn nothing_is_given_up_before_the_version_has_risen() {
     world.etg("upgrade --store store --force").succeeds();
     world.etg("accept-gap --store store").succeeds();
     assert!(world.path("store/gaps/000000").exists());
+}
+
+/// An operator copies the new program to all machines before restarting the first.
+#[test]
+fn a_node_that_dies_is_restarted_as_the_release_of_its_supervisor_although_that_file_was_replaced()
+{
+    let (world, sender) = (World::new(0), Sender::new());
+    let program = world.path("etg");
+    let copy =
+        std::process::Command::new("cp").arg(env!("CARGO_BIN_EXE_etg")).arg(&program).status();
+    assert!(copy.unwrap().success());
+    let flags = format!("--listen-otlp {} --collectors 1 --reach-time 300ms", sender.address);
+    let mut up =
+        world.program_with(&program, &format!("up --store store --run-dir run {flags}"), &[]);
+    sender.send(&[exception(1)]);
+    up.runs_until("the first trace", || cat(&world, "").0.len() == 1);
+    fs::remove_file(&program).unwrap();
+    std::os::unix::fs::symlink("/bin/false", &program).unwrap();
+    world.collectors()[0].signal(Signal::KILL);
+    sender.send(&[exception(2)]);
+    up.runs_until("the second trace", || cat(&world, "").0.len() == 2);
 }

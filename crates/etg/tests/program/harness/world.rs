@@ -105,7 +105,17 @@ impl World {
 
     /// The same, with more variables in its environment.
     pub fn etg_with(&self, arguments: &str, variables: &[(&str, &str)]) -> Process {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_etg"));
+        self.program_with(env!("CARGO_BIN_EXE_etg").as_ref(), arguments, variables)
+    }
+
+    /// The same for a copy of `etg`.
+    pub fn program_with(
+        &self,
+        path: &Path,
+        arguments: &str,
+        variables: &[(&str, &str)],
+    ) -> Process {
+        let mut command = Command::new(path);
         command.envs(variables.iter().copied());
         let arguments = arguments.replace("--store store", &format!("--store {}", self.store.0));
         self.spawn(
