@@ -7,6 +7,7 @@ use etg_otlp::proto::trace::v1::Span;
 use etg_otlp::proto::trace::v1::span::SpanKind;
 use serde_json::Value;
 
+use crate::export::receiver::{Answer, Receiver};
 use crate::harness::{Process, Sender, World, linger, noise, wait_for};
 use crate::hold::{cat, exception, span};
 use crate::storage::Tmpfs;
@@ -176,6 +177,26 @@ fn without_a_limit_by_size_no_trace_is_deleted_and_all_that_was_acknowledged_com
         await_trace(world, &mut up, acknowledged + 1);
         assert_eq!(cat(world, "").0.len() as u128, acknowledged + 1);
         assert!(!up.stderr().contains("No space"), "the reserve did not suffice");
+    });
+}
+
+#[test]
+fn an_exporter_whose_flags_cannot_be_written_starts_once_there_is_room() {
+    on_a_small_disk(|world, sender| {
+        let backend = Receiver::start(|_, _| Answer::Accept);
+        let flags = format!("{FLAGS} --forward-to http://127.0.0.1:{}", backend.port);
+        let mut up = world.up_receiving(sender, &flags);
+        sender.send(&[exception(1)]);
+        up.runs_until("the first trace", || backend.taken().len() == 1);
+        world.kill_everything();
+        fs::remove_dir_all(world.path("store/run")).unwrap();
+        fs::write(world.path("store/other"), vec![1; 24 << 20]).expect_err("the disk is too small");
+
+        let mut up = world.up_receiving(sender, &flags);
+        wait_for("a warning", || up.stderr().contains("once there is room").then_some(()));
+        fs::remove_file(world.path("store/other")).unwrap();
+        sender.send(&[exception(2)]);
+        up.runs_until("the second trace", || backend.taken().len() == 2);
     });
 }
 
