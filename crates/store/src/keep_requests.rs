@@ -129,6 +129,16 @@ impl Store {
         Err(KeepError::Ending)
     }
 
+    /// Stores requests for traces that windows had listed which are to be planned anew. To repeat this changes nothing.
+    pub(crate) async fn request_again(&self, ids: &BTreeSet<TraceId>) -> Result<(), StoreError> {
+        for ids in Vec::from_iter(ids.iter().copied()).chunks(KeepRequest::TRACES_MAX) {
+            let request = object(ids.iter().copied());
+            let name = path(&format!("{ASKED}{:016x}-{}", request.checksum(), ids.len()));
+            self.create(&name, &request).await?;
+        }
+        Ok(())
+    }
+
     /// A leader calls this before it lists the requests for the last time, as it makes the plan of `window` the last. So either
     /// it finds a request, or [whoever makes that](Self::request_keeping) finds this mark and awaits the plan.
     pub async fn announce_last_plan(&self, window: WindowId) -> Result<(), StoreError> {

@@ -6,10 +6,12 @@
 //! If retention has kept no earlier window, nothing says where the streams stood. The store then *starts over* at window 0,
 //! as a new one would, but it keeps its ID, its settings and its log of requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use etg_core::{Plan, Settings, Sharding, TablePlan, WindowId};
+use etg_span::TraceId;
+use etg_table::{IndexKind, Record};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -130,7 +132,31 @@ impl Store {
         let own = Manifest { rewound_id: Some(xxh3_64(origin.as_bytes())), ..manifest.clone() };
         folder.make_readable(&own, settings, rewind.first).await?;
         // Without it, readers would take the pages of expired sampled traces for lost.
-        self.copy_sampled_low_watermark(&folder).await
+        self.copy_sampled_low_watermark(&folder).await?;
+        self.request_again(&folder.requested_traces(rewind.first).await?).await
+    }
+
+    /// The traces that were to be [kept](etg_core::Keeping) in the windows of a rewound folder, which begins at `first`. Where a plan is
+    /// lost, the records of its parts have them.
+    async fn requested_traces(&self, first: WindowId) -> Result<BTreeSet<TraceId>, StoreError> {
+        let (mut ids, end) = (BTreeSet::new(), self.latest_window().await?.unwrap_or(first).next());
+        let records = self.list_records(first..end, end).await?.by_part(self);
+        let mut lost = BTreeSet::new();
+        for window in (first.0..end.0).map(WindowId) {
+            match self.intact_plan(window).await?.filter(|it| !it.is_stand_in()) {
+                Some(plan) => ids.extend(plan.table.iter().flat_map(|it| &it.keeping.ids)),
+                None => _ = lost.insert(window),
+            }
+        }
+        for (_, pages) in records.filter(|it| lost.contains(&it.0)) {
+            let mut pages = pages.without_damaged().await?;
+            while let Some(page) = pages.next().await? {
+                let sampled = page.elements().filter(|it| it.0 == IndexKind::SampledRecords);
+                let records = sampled.flat_map(|it| IndexKind::decode::<Record>(it.2).flatten());
+                ids.extend(records.filter(Record::is_request).map(|it| it.id()));
+            }
+        }
+        Ok(ids)
     }
 
     /// Deletes what is left below the low watermark, which is at `window`, and then the low watermarks. The first can be

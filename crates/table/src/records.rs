@@ -362,6 +362,11 @@ impl Record {
         hashes.into_iter().map(|it| EntryHash(u64::from_le_bytes(it)))
     }
 
+    /// Whether it says that the trace is to be kept.
+    pub fn is_request(&self) -> bool {
+        self.event == Event::Requested
+    }
+
     /// Whether it says that the trace was output.
     pub fn is_release(&self) -> bool {
         matches!(self.event, Event::Released { .. })

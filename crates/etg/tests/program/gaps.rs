@@ -752,6 +752,27 @@ fn the_newest_windows_are_planned_anew_if_their_plans_are_lost() {
 }
 
 #[test]
+fn a_trace_that_was_kept_on_request_is_kept_again_when_its_windows_are_planned_anew() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, LONG);
+    sender.send(&[etg_otlp::proto::trace::v1::Span { status: None, ..exception(7) }]);
+    send_and_await(&world, &mut up, &sender, 1);
+    let earlier = world.stored("plan").len();
+    world.etg(&format!("keep --store store {:032x}", 7)).succeeds();
+    let is_kept = || cat(&world, "--class sampled").0 == ["7:1"];
+    up.runs_until("the kept trace", is_kept);
+    up.runs_until("the request's deletion", || {
+        let requests = fs::read_dir(world.path("store/keep")).unwrap().flatten();
+        !requests.into_iter().any(|it| it.file_name().to_string_lossy().starts_with("asked"))
+    });
+    stop(&world, up);
+    world.stored("plan")[earlier..].iter().for_each(|plan| flip_a_bit(plan, |bytes| bytes / 2));
+    assert!(accept_gap(&world, "").contains("the cluster can go on from window"));
+    assert!(!is_kept());
+    world.up_receiving(&sender, LONG).runs_until("the kept trace again", is_kept);
+}
+
+#[test]
 fn damaged_settings_are_named_and_given_up_and_what_is_mended_is_said() {
     let (world, sender) = (World::new(0), Sender::new());
     let mut up = world.up_receiving(&sender, LONG);
