@@ -2,6 +2,7 @@
 //!
 //! That happens when someone starts afresh or restores a backup beside a running node, or when a volume is mounted
 //! late. All that the node knows is then of the old one, so it exits. Started again, it works for the new one.
+//! After a time without its bucket, it [writes nothing](Fence) until it has looked.
 
 use std::time::Duration;
 
@@ -10,13 +11,14 @@ use etg_core::WindowId;
 use etg_log::Log;
 use etg_rpc::grpc::Tls;
 use etg_status::Role;
-use etg_store::{Manifest, Store, StoreError, Witness};
-use tokio::time::sleep;
+use etg_store::{Fence, Manifest, Store, StoreError, Witness};
+use tokio::time::{Instant, sleep, timeout};
 
 const FOLDER_INTERVAL: Duration = Duration::from_secs(2);
 /// Longer, because each request costs money.
 const BUCKET_INTERVAL: Duration = Duration::from_secs(10);
-const KEY_INTERVAL: Duration = Duration::from_millis(500);
+/// So often a node reads a manifest that has no secret yet.
+pub const KEY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Returns once `store` has another manifest than this one, has a version that this release does not know, or has
 /// lost plans that a node of this `role` knows of. Until then, it has the node's `tls` [follow](Tls::follow) the manifest.
@@ -26,8 +28,9 @@ pub async fn store_is_replaced(
     role: Role,
     tls: Option<&Tls>,
 ) -> Error {
-    let mut witness = Witness::new(store.clone());
-    loop {
+    let (mut witness, guard) = (Witness::new(store.clone()), Fence::of_process().guard());
+    let error = loop {
+        let began = Instant::now();
         // Collectors may be a thousand, and the leader's calls tell them of the newest plans for free.
         if role != Role::Collector
             && let Ok(latest) = store.latest_window().await
@@ -35,29 +38,36 @@ pub async fn store_is_replaced(
         {
             witness.probe_from(latest.map_or(WindowId(0), WindowId::next));
         }
-        let is_put_back = matches!(witness.is_put_back().await, Ok(true));
+        let is_put_back = witness.is_put_back().await;
+        let mut rest = interval(store.is_billed());
         match store.manifest().await {
             Ok(Some(found)) if found.id != manifest.id => {
-                return anyhow!(
+                break anyhow!(
                     "the store has been replaced by another; start this node again to work for that"
                 );
             }
-            Ok(Some(_)) if is_put_back => {
-                return anyhow!(
+            Ok(Some(_)) if matches!(is_put_back, Ok(true)) => {
+                break anyhow!(
                     "the store has lost plans, as when it is put back from a copy; start this node \
                      again once the copy is complete"
                 );
             }
-            Ok(Some(found)) => {
-                tls.inspect(|it| it.follow(&found));
-                // The output waits for this node's new key from the moment at which the version rises.
-                let awaits_key = tls.is_some() && found.node_secret == 0;
-                sleep(if awaits_key { KEY_INTERVAL } else { interval(store.is_billed()) }).await;
+            Err(newer @ StoreError::Newer(_)) => break newer.into(),
+            Ok(None) | Err(StoreError::Unavailable(_)) => guard.on_look(began, false),
+            // Damage is no sign of another store.
+            found => {
+                guard.on_look(began, !matches!(is_put_back, Err(StoreError::Unavailable(_))));
+                if let Some((tls, found)) = tls.zip(found.ok().flatten()) {
+                    tls.follow(&found);
+                    // The output waits for this node's new key from the moment at which the version rises.
+                    rest = if found.node_secret == 0 { KEY_INTERVAL } else { rest };
+                }
             }
-            Err(newer @ StoreError::Newer(_)) => return newer.into(),
-            _ => sleep(interval(store.is_billed())).await,
         }
-    }
+        _ = timeout(rest, guard.wanted()).await;
+    };
+    guard.close_for_good();
+    error
 }
 
 /// Returns once `log` has another ID than it was opened with.
@@ -80,7 +90,6 @@ mod tests {
 
     use etg_core::{Bounds, Distance, Settings};
     use object_store::memory::InMemory;
-    use tokio::time::timeout;
 
     use super::*;
 

@@ -10,7 +10,7 @@ use etg_harness::{Fate, Signal, free_address};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 
 use crate::bucket::serve;
-use crate::harness::{Process, Sender, World, wait_for};
+use crate::harness::{Process, Sender, World, linger, wait_for};
 use crate::hold::{cat, exception};
 
 const SETTINGS: &str = "--request-log --reach-time 300ms --lookback 10m --hold 1s";
@@ -295,4 +295,26 @@ fn a_saved_table_that_is_newer_than_the_windows_of_a_copy_is_not_believed() {
     add_windows(&world, &sender, next..next + 1);
     assert!(assembler.stderr().contains("is rebuilt from the parts"), "{}", assembler.stderr());
     assert_eq!(cat(&world, "").0.len() as u128, next);
+}
+
+#[test]
+fn a_receiver_that_was_paused_while_its_bucket_was_put_back_acknowledges_nothing() {
+    let (mut world, sender, looks) = (World::new(0), Sender::new(), Arc::new(AtomicU64::new(0)));
+    let counted = looks.clone();
+    let _bucket = serve(&mut world, move |method, path| {
+        counted.fetch_add((method == "GET" && path.ends_with("/manifest")).into(), SeqCst);
+        Fate::Pass
+    });
+    let (mut receiver, nodes) = start_all(&world, &sender, "");
+    drop(nodes);
+    // Its look ends with the manifest. The second has seen all plans, and its next is not due for ten seconds.
+    let before = looks.load(SeqCst);
+    wait_for("the receiver's looks", || (looks.load(SeqCst) >= before + 2).then_some(()));
+    linger(1);
+    receiver.signal(Signal::STOP);
+    world.stored("plan").iter().for_each(|plan| fs::remove_file(plan).unwrap());
+    linger(6);
+    receiver.signal(Signal::CONT);
+    assert!(!sender.try_send(&[exception(2)]), "nobody will read that request");
+    assert!(receiver.fails().contains("has lost plans"));
 }

@@ -3,14 +3,17 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use http::StatusCode;
 use object_store::ClientOptions;
 use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+    ReqwestConnector,
 };
 
 use super::answers;
 use super::counts::{RequestCounts, RequestKind};
 use super::credentials::Renewable;
+use super::fence::Fence;
 use super::hedging::Hedging;
 
 impl RequestKind {
@@ -57,6 +60,12 @@ struct Metered {
 impl HttpService for Metered {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (counts, kind) = (RequestCounts::of_process(), RequestKind::of(&request));
+        let fence = Fence::of_process();
+        if matches!(kind, RequestKind::Write | RequestKind::Delete) && !fence.admits().await {
+            let reason =
+                "after a time without the store, this node cannot tell that it is the same";
+            return Err(HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(reason)));
+        }
         counts.count_sent(kind);
         let method = request.method().clone();
         let response = self.client.execute(request).await?;
@@ -69,6 +78,10 @@ impl HttpService for Metered {
         if matches!(response.status().as_u16(), 400 | 401 | 403) {
             self.meter.credentials.renew_rejected().await;
         }
-        answers::believed(kind, &method, response).await
+        let response = answers::believed(kind, &method, response).await?;
+        if response.status().is_success() || response.status() == StatusCode::NOT_FOUND {
+            fence.on_answer();
+        }
+        Ok(response)
     }
 }

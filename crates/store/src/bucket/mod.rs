@@ -5,6 +5,7 @@
 //! | `answers` | Tells the bucket's own answers from a proxy's |
 //! | `client` | The object store that hedges reads and creates, and settles a refused create |
 //! | `credentials`, `lazy_client` | Renews credentials in the background, and after a rejection |
+//! | `fence` | Holds a node's writes back after a time without the bucket |
 //! | `google`, `federation`, `json_call` | Google's external accounts, and the settings of its buckets |
 //! | `hedging` | When a slow request is sent again |
 //! | `meter`, `counts` | Counts the HTTP requests, and notices when the bucket throttles or rejects them |
@@ -16,6 +17,7 @@ mod client;
 mod counts;
 mod credentials;
 mod federation;
+mod fence;
 mod google;
 mod hedging;
 mod json_call;
@@ -38,6 +40,7 @@ use object_store::{BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig};
 use self::client::Client;
 pub use self::counts::{RequestCounts, RequestKind};
 use self::credentials::{Credentials, Renewable};
+pub use self::fence::Fence;
 use self::hedging::Hedging;
 use self::lazy_client::LazyConnector;
 use self::meter::Meter;

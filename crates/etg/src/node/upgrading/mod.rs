@@ -30,6 +30,7 @@ use tracing::{info, warn};
 use self::probe::{Probed, Prober};
 use self::reporters::Lookout;
 use super::following::has_assembler;
+use super::identity::KEY_INTERVAL;
 use crate::flags::policies;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
@@ -75,6 +76,10 @@ impl Upgrade<'_> {
         // The policies keep their earlier meaning if this fails, so it must not stop the output.
         if let Err(error) = restate_policies(self.store, &manifest).await {
             warn!("{error:#}");
+        }
+        if raised.node_secret != manifest.node_secret {
+            // The collectors would refuse a call until they have the new key too.
+            sleep(2 * KEY_INTERVAL).await;
         }
         Ok(raised)
     }
