@@ -33,6 +33,10 @@ const WORDS: [&str; 7] =
 /// It lists this too if the span's peer, whose name was redacted, is one that the user has named as silent.
 pub const SILENT_PEER: &str = "silent_peer";
 
+/// It lists this if only a user's rule has made the span an error, so that the attribute `error` which a receiver has added in place of
+/// the redacted value does not say that its request failed.
+pub const BY_RULE: &str = "by_rule";
+
 /// The attributes of an event that describe an exception.
 pub const EXCEPTION_KEYS: [&[u8]; 2] = [b"exception.type", b"exception.message"];
 
@@ -52,6 +56,7 @@ pub struct Ending {
     had_proxy_status: bool,
     was_unavailable: bool,
     had_silent_peer: bool,
+    is_error_by_rule: bool,
     /// Whether it was never sent, if a proxy's flag or a receiver that has redacted it says so.
     was_unsent: Option<bool>,
     /// A proxy has noted something unusual about it, and may have answered it itself.
@@ -106,6 +111,7 @@ impl Ending {
                     (unsent || timeout || cancelled).then_some(unsent).or(self.was_unsent);
                 self.reasons.status = self.reasons.status.or(replied.then_some(500));
                 self.had_silent_peer |= has_one_of(words, &[SILENT_PEER]);
+                self.is_error_by_rule |= has_one_of(words, &[BY_RULE]);
             }
             _ => {}
         }
@@ -254,6 +260,11 @@ impl Ending {
     /// Whether it has the word [`SILENT_PEER`].
     pub fn had_silent_peer(&self) -> bool {
         self.had_silent_peer
+    }
+
+    /// Whether it has the word [`BY_RULE`].
+    pub fn is_error_by_rule(&self) -> bool {
+        self.is_error_by_rule
     }
 
     /// Whether its callee has blamed the request, as with a 404.

@@ -36,7 +36,7 @@ mod stamp;
 mod times;
 mod value;
 
-pub use ending::{EXCEPTION_KEYS, Ending, PEER_KEYS, SILENT_PEER};
+pub use ending::{BY_RULE, EXCEPTION_KEYS, Ending, PEER_KEYS, SILENT_PEER};
 pub use grpc::GrpcStatus;
 pub use ids::without_ids;
 pub use key::{Key, synonyms};
@@ -44,3 +44,6 @@ pub use renamed::{is_header, names_of_the_same_data, with_other_prefixes};
 pub use stamp::{STAMP, without_stamped};
 pub use times::{duration_nanos, is_possible_time};
 pub use value::Value;
+
+/// What redaction stores in place of a value, or of a part of one.
+pub const MASK: &str = "****";

@@ -1,14 +1,14 @@
 //! The names of a span's peer, and the signature by which alike calls and messages are known.
 //!
 //! What is learned must not grow with the number of pods or devices. So a destination goes by its template, or by its name without
-//! IDs. A host that is an address or has an ID in its name stands for one instance of something that the span does not name. Such calls
+//! IDs. A host that is an address, or has an ID or a mask of redaction in its name, stands for one instance of something that the span does not name. Such calls
 //! go by the place that makes them, which is their service and their name, together with the network or the rest of the host's name.
 //! That place is all there is to go by if a span names no peer at all.
 
 use std::borrow::Cow;
 use std::net::{IpAddr, Ipv4Addr};
 
-use etg_conventions::{Key, without_ids};
+use etg_conventions::{Key, MASK, without_ids};
 use etg_core::{Awaited, Signature};
 
 use crate::value::{Text, Value};
@@ -82,7 +82,8 @@ impl<'a> Peer<'a> {
     /// The signature of its queue, unless the name of that means nothing.
     pub fn queue_signature(&self, awaited: Awaited) -> Option<Signature> {
         let name =
-            utf8(&self.template).or(utf8(&self.destination).filter(|_| !self.has_reply_queue()))?;
+            utf8(&self.template).or(utf8(&self.destination).filter(|_| !self.has_reply_queue()));
+        let name = name.filter(|it| !it.contains(MASK))?;
         Some(signature_of(awaited, &without_ids(name.as_bytes()), self.port))
     }
 
@@ -172,6 +173,7 @@ fn common_part(authority: &str) -> Option<Vec<u8>> {
         Ok(address) if address.is_loopback() => return None,
         Ok(IpAddr::V4(address)) => address.octets()[..NETWORK_BYTES[0]].to_vec(),
         Ok(IpAddr::V6(address)) => address.octets()[..NETWORK_BYTES[1]].to_vec(),
+        Err(_) if host.contains(MASK) => host.into(),
         Err(_) => match without_ids(host.as_bytes()) {
             Cow::Borrowed(_) => return None,
             Cow::Owned(rest) => rest,
@@ -248,4 +250,24 @@ fn matches_piece_by_piece(pattern: &[u8], name: &[u8]) -> bool {
             .filter(|it| !it.is_empty())
             .try_fold(middle, |rest, piece| Some(&rest[after(rest, piece)?..]))
             .is_some()
+}
+
+#[cfg(test)]
+mod masked_tests {
+    use super::*;
+
+    #[test]
+    fn peers_whose_names_are_masked_are_told_apart_by_the_places_that_call_them() {
+        for (key, text) in [
+            (Key::ServerAddress, "****"),
+            (Key::PeerService, "****"),
+            (Key::Url, "http://****:8080/cart"),
+            (Key::Destination, "****"),
+        ] {
+            let mut peer = Peer::default();
+            peer.read(key, Value::Text(text.as_bytes().into()));
+            let [one, other] = [b"pay", b"log"].map(|it| peer.signature(Awaited::Callee, 1, it));
+            assert_ne!(one, other, "{key:?}");
+        }
+    }
 }

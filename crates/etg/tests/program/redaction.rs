@@ -133,6 +133,26 @@ fn a_rule_on_a_masked_value_applies_as_soon_as_the_command_has_returned() {
     assert_eq!(cat(&world, "").0.len(), 6);
 }
 
+/// Only a rule makes the span an error, so its message was sent.
+#[test]
+fn redaction_does_not_end_the_wait_for_a_consumer() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let flags = "--reach-time 300ms --hold 3s --error-rule outcome=declined --redact outcome";
+    let mut up = world.up_receiving(&sender, flags);
+    let pairs = [
+        ("messaging.system", "kafka"),
+        ("messaging.destination.name", "payments"),
+        ("outcome", "declined"),
+    ];
+    let pairs = pairs.map(|(key, text)| json!({"key": key, "value": {"stringValue": text}}));
+    let attributes = serde_json::from_value(json!(pairs)).unwrap();
+    let message = Span { attributes, ..span(1, 2, 1, SpanKind::Producer) };
+    sender.send(&[span(1, 1, 0, SpanKind::Server), message]);
+    up.runs_until("the trace", || !cat(&world, "").0.is_empty());
+    let warnings = cat(&world, "").1;
+    assert!(warnings.contains("the hold ran out"), "{warnings}");
+}
+
 #[test]
 fn a_silent_peer_whose_name_is_masked_is_not_awaited_and_any_other_is() {
     let (world, sender) = (World::new(0), Sender::new());

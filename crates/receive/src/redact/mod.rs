@@ -23,7 +23,7 @@ use crate::refusal::Refusal;
 use crate::settings::SpanSettings;
 
 /// What the Collector's `redaction` processor writes.
-const MASK: &[u8] = b"****";
+const MASK: &[u8] = etg_conventions::MASK.as_bytes();
 const HASH_BYTES: usize = 16;
 /// A value that is nested in more messages than this is masked whole.
 const DEPTH_MAX: usize = 100;

@@ -5,12 +5,12 @@
 //! The values that say so are replaced like any other. The span then gets an attribute that has the
 //! conclusion alone: `error=true`, or [`Key::Ending`]. It is [stamped](etg_conventions::STAMP), so that a retry under other settings is still a copy.
 
-use etg_conventions::{EXCEPTION_KEYS, Ending, Key, PEER_KEYS, SILENT_PEER};
+use etg_conventions::{BY_RULE, Key, SILENT_PEER};
 use etg_hold::{SpanFacts, SpanKind};
 use etg_span::Format;
 use etg_span::attribute::Attribute;
 use etg_span::otlp::protobuf::Fields;
-use etg_span::otlp::{Facts, SpanFields, key_and_value};
+use etg_span::otlp::{Facts, key_and_value};
 
 use crate::settings::SpanSettings;
 
@@ -18,9 +18,6 @@ use crate::settings::SpanSettings;
 pub const ERROR_KEY: &str = "error";
 /// The number of the field in a `KeyValue`.
 pub const VALUE: u32 = 2;
-/// OTLP's numbers for the kind of a call, and for the status of a failure.
-const CLIENT: i32 = 3;
-const STATUS_ERROR: i32 = 2;
 /// The statuses of HTTP, gRPC and JSON-RPC.
 const STATUS_CODES: std::ops::Range<i64> = -32_768..1_000;
 
@@ -58,64 +55,30 @@ pub fn hidden(
     }
     let fails =
         |span| Facts::of(Format::OtlpProto, span, Some(rules)).is_some_and(|it| it.is_error);
-    if fails(sent) && !fails(redacted) {
+    let is_error_hidden = fails(sent) && !fails(redacted);
+    // These are what the hold goes by, which takes no span for a failure that only a user's rule matches.
+    let facts = |span| SpanFacts::of_any_span(Format::OtlpProto, span).map(|it| it.1);
+    let Some((sent, redacted)) = facts(sent).zip(facts(redacted)) else { return attributes };
+    if is_error_hidden || sent.is_error && !redacted.is_error {
         attributes.push((ERROR_KEY, "true".into()));
     }
-    let calls_silent_peer = |span| {
-        SpanFacts::of_span(Format::OtlpProto, span).and_then(|it| it.1).is_some_and(|it| {
-            matches!(it.kind, SpanKind::Client | SpanKind::Producer)
-                && it.has_silent_peer(silent_peers)
-        })
+    let calls_silent_peer = |span: &SpanFacts| {
+        matches!(span.kind, SpanKind::Client | SpanKind::Producer)
+            && span.has_silent_peer(silent_peers)
     };
-    let ending = ending_in_words(sent);
-    let is_ending_hidden = !ending.is_empty() && ending != ending_in_words(redacted);
-    let is_peer_hidden =
-        !silent_peers.is_empty() && calls_silent_peer(sent) && !calls_silent_peer(redacted);
-    let words = [is_ending_hidden.then_some(&*ending), is_peer_hidden.then_some(SILENT_PEER)];
+    let ending = sent.ending_in_words();
+    let is_ending_hidden = !ending.is_empty() && ending != redacted.ending_in_words();
+    let is_peer_hidden = calls_silent_peer(&sent) && !calls_silent_peer(&redacted);
+    let words = [
+        is_ending_hidden.then_some(&*ending),
+        is_peer_hidden.then_some(SILENT_PEER),
+        (is_error_hidden && !sent.is_error).then_some(BY_RULE),
+    ];
     let words = Vec::from_iter(words.into_iter().flatten()).join(",");
     if !words.is_empty() {
         attributes.push((Key::Ending.names()[0], words));
     }
     attributes
-}
-
-fn ending_in_words(span: &[u8]) -> String {
-    let mut ending = Ending::default();
-    let meaning = |pair| {
-        let (name, value) = key_and_value(pair)?;
-        let key = Key::of(name)?;
-        Some((key, if let Attribute::Text(text) = value { text.into() } else { value.number()? }))
-    };
-    let fields = SpanFields::read(span, |pair| {
-        if let Some((key, value)) = meaning(pair) {
-            ending.read(key, value);
-        }
-    });
-    let fields = fields.unwrap_or_default();
-    if fields.kind == CLIENT && fields.status_code == STATUS_ERROR {
-        let mut peer = Vec::new();
-        _ = SpanFields::read(span, |pair| {
-            if let Some((name, Attribute::Text(text))) = key_and_value(pair)
-                && Key::of(name).is_some_and(|it| PEER_KEYS.contains(&it))
-            {
-                peer.push(text);
-            }
-        });
-        exceptions(&fields)
-            .chain([fields.status_message])
-            .for_each(|it| ending.read_reason(it, &peer));
-    }
-    ending.in_words(fields.status_message)
-}
-
-/// The types and the messages of the exceptions in the events of `span`.
-fn exceptions<'a>(span: &SpanFields<'a>) -> impl Iterator<Item = &'a [u8]> {
-    const ATTRIBUTE: u32 = 3;
-    let pairs = span.events().flat_map(|event| Fields(event).all(ATTRIBUTE));
-    pairs.filter_map(|pair| match key_and_value(pair)? {
-        (key, Attribute::Text(text)) if EXCEPTION_KEYS.contains(&key) => Some(text),
-        _ => None,
-    })
 }
 
 #[cfg(test)]
@@ -143,5 +106,18 @@ mod tests {
             assert_eq!(kept(sent), [("etg.ending", "timeout".into())]);
         }
         assert_eq!(kept(call("refused", "refused")), []);
+    }
+
+    #[test]
+    fn so_is_that_of_a_call_which_fails_by_its_attribute() {
+        let call = |exception: &str| {
+            let pair = |key, text| json!([{"key": key, "value": {"stringValue": text}}]);
+            let events = json!([{"attributes": pair("exception.message", exception)}]);
+            let span = json!({"traceId": "01".repeat(16), "kind": 3, "events": events, "attributes": pair("error", "true")});
+            serde_json::from_value::<Span>(span).unwrap().encode_to_vec()
+        };
+        let settings = etg_span::Rules::new(&[]).into();
+        let kept = hidden(&call("Read timed out"), &call("****"), &settings);
+        assert_eq!(kept, [("etg.ending", "timeout".into())]);
     }
 }
