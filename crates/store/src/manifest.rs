@@ -100,7 +100,7 @@ pub struct LogOrigin {
     /// Whether the log is kept under [`Self::DIRECTORY`] in the store. Otherwise, every command that
     /// needs the log is told where it is.
     pub is_with_store: bool,
-    /// How much of the log calm traffic keeps, unless receivers are given a size. It is set when the store is made.
+    /// How much of the log calm traffic keeps at least, unless receivers are given a size. It is set when the store is made.
     pub budget_bytes: u64,
 }
 

@@ -1,0 +1,15 @@
+# OT1. A store that was made on a full or small disk loses spans for good
+
+**Status:** fixed
+
+**Found by** an independent check of the operator's tools.
+
+**How it showed.** `etg up` was first started while another program had filled the disk. After that space was freed, all 1,362 failing traces lacked a span from 40 s before their error, with the disk 1% used. A store that was moved to a larger disk lost the same. The traces were marked.
+
+**Cause.** The log's default budget is a third of its room, and that was measured once, when the store was made.
+
+**Fix.** The budget is the larger of that and a third of the most room that a receiver has seen since its start. In a bucket it is 1 TB, wherever the store was made.
+
+**Cost.** None measured. A log may grow beyond its earlier size once its disk allows that.
+
+**Tests.** `program full_disk::a_store_that_was_made_on_a_full_disk_keeps_its_lookback_once_there_is_room`.
