@@ -34,25 +34,45 @@ pub struct Disk {
     pub total_bytes: u64,
 }
 
+/// The two things of which a file system can run out. Small files use up the inodes long before the blocks.
+#[derive(Clone, Copy)]
+pub(crate) struct Resources {
+    pub blocks: Disk,
+    /// The same disk with the share free that is free of its inodes, if it states any.
+    pub inodes: Disk,
+    /// What each file takes of that.
+    pub bytes_per_inode: u64,
+}
+
+impl Resources {
+    /// See [`Disk::of`].
+    pub fn of(path: &Path) -> Option<Self> {
+        let found = rustix::fs::statvfs(path).ok().filter(|found| found.f_blocks > 0)?;
+        let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
+        let blocks = Disk { free_bytes: bytes(found.f_bavail), total_bytes: bytes(found.f_blocks) };
+        Some(Self::new(blocks, found.f_favail, found.f_files))
+    }
+
+    fn new(blocks: Disk, free_inodes: u64, inodes: u64) -> Self {
+        let usable = u128::from(free_inodes.saturating_sub(LAST_INODES));
+        let share = (usable * u128::from(blocks.total_bytes)).checked_div(inodes.into());
+        let free_bytes = share.map_or(blocks.total_bytes, |it| it as u64);
+        let bytes_per_inode = blocks.total_bytes.checked_div(inodes).unwrap_or(0);
+        Self { blocks, inodes: Disk { free_bytes, ..blocks }, bytes_per_inode }
+    }
+
+    pub fn scarcer(self) -> Disk {
+        std::cmp::min_by_key(self.blocks, self.inodes, |it| it.free_bytes)
+    }
+}
+
 impl Disk {
     /// Plans, parts and merged indexes leave this much free.
     pub const LAST_BYTES: u64 = 256 << 10;
 
     /// The file system that has `path`, unless it cannot be asked or states no size. This may block.
     pub fn of(path: &Path) -> Option<Self> {
-        let found = rustix::fs::statvfs(path).ok().filter(|found| found.f_blocks > 0)?;
-        let bytes = |blocks: u64| blocks.saturating_mul(found.f_frsize);
-        let disk = Self { free_bytes: bytes(found.f_bavail), total_bytes: bytes(found.f_blocks) };
-        Some(disk.with_inodes(found.f_favail, found.f_files))
-    }
-
-    /// Small files use up the inodes long before the blocks. So no larger a share of the disk counts as free than of
-    /// its inodes, if it states any.
-    fn with_inodes(self, free: u64, total: u64) -> Self {
-        let usable = u128::from(free.saturating_sub(LAST_INODES));
-        let share = (usable * u128::from(self.total_bytes)).checked_div(total.into());
-        let free_bytes = share.map_or(self.free_bytes, |it| it.min(self.free_bytes.into()) as u64);
-        Self { free_bytes, ..self }
+        Resources::of(path).map(Resources::scarcer)
     }
 
     /// As [`Self::of`], on a thread that may block.
@@ -95,7 +115,7 @@ mod tests {
     #[test]
     fn a_disk_is_as_full_as_its_inodes_are() {
         let disk = Disk { free_bytes: 900_000_000, total_bytes: 1_000_000_000 };
-        let free_bytes = |free, total| disk.with_inodes(free, total).free_bytes;
+        let free_bytes = |free, total| Resources::new(disk, free, total).scarcer().free_bytes;
         assert_eq!([free_bytes(99_000, 100_000), free_bytes(0, 0)], [disk.free_bytes; 2]);
         assert_eq!(free_bytes(LAST_INODES + 1_000, 100_000), 10_000_000);
         assert_eq!(free_bytes(LAST_INODES, 100_000), 0);

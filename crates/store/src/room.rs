@@ -6,7 +6,10 @@
 //!
 //! For example, a store has had 300 MB of room, and wants 30 MB free. If `etg` grows to 280 MB, it deletes
 //! 10 MB. If it has 100 MB and another program writes 180 MB, the free space is the same, and nothing is deleted.
+//!
+//! The inodes have an account of their own, in which each file counts as its share of the disk.
 
+use std::cmp::min_by_key;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
@@ -16,10 +19,11 @@ use serde::{Deserialize, Serialize};
 use walkdir::WalkDir;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::disk::Resources;
 use crate::envelope::Envelope;
 use crate::names::{EXPORTS, LOW_WATERMARKS, WINDOWS};
 use crate::tables::TABLES;
-use crate::{Disk, Store, StoreError};
+use crate::{Store, StoreError};
 
 const ROOM: &str = "room";
 const OWN_FOLDERS: &str = "own-folders";
@@ -29,6 +33,9 @@ const BLOCK_BYTES: u64 = 512;
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Room {
     bytes: u64,
+    /// The same by the account of inodes. If it is absent, `bytes` stands for both.
+    #[serde(default)]
+    inode_bytes: Option<u64>,
     /// The disk's size. What was recorded on another disk does not count.
     total_bytes: u64,
 }
@@ -46,48 +53,66 @@ impl Store {
         self.replace(&name, &Envelope::of_json(&text)).await
     }
 
-    /// How much of [`Disk::shortage_bytes`] `etg` has caused itself, if `set_aside_bytes` more are to stay free. This visits all of its files.
+    /// How much of [`Disk::shortage_bytes`](crate::Disk::shortage_bytes) `etg` has caused itself, if `set_aside_bytes` more are to stay free. This visits all of its files.
     ///
     /// Call it now and then while there is no shortage too, so that the room is recorded.
     pub async fn own_shortage_bytes(&self, set_aside_bytes: u64) -> Result<u64, StoreError> {
-        let Some((disk, own_bytes)) = self.measure_usage().await? else { return Ok(0) };
-        let room = Room { bytes: disk.free_bytes + own_bytes, total_bytes: disk.total_bytes };
+        let Some((disk, own)) = self.measure_usage().await? else { return Ok(0) };
+        let own_inode_bytes = own.files * disk.bytes_per_inode;
+        let total_bytes = disk.blocks.total_bytes;
+        let room = [disk.blocks.free_bytes + own.bytes, disk.inodes.free_bytes + own_inode_bytes];
         let recorded = self.get_if_intact::<Room>(&ROOM.into()).await?;
-        let most_bytes = match recorded.filter(|it| it.total_bytes == room.total_bytes) {
-            Some(recorded) if recorded.bytes >= room.bytes => recorded.bytes,
+        let recorded = recorded.filter(|it| it.total_bytes == total_bytes);
+        let recorded = match recorded.map(|it| [it.bytes, it.inode_bytes.unwrap_or(it.bytes)]) {
             // Nothing shows who has filled this disk.
-            None if disk.shortage_bytes() > 0 => return Ok(0),
-            _ => {
-                self.replace(&ROOM.into(), &Envelope::of_json(&room)).await.map(|()| room.bytes)?
-            }
+            None if disk.scarcer().shortage_bytes() > 0 => return Ok(0),
+            recorded => recorded.unwrap_or_default(),
         };
-        Ok(disk.less(set_aside_bytes).shortage_bytes().saturating_sub(most_bytes - room.bytes))
+        let most = [0, 1].map(|it| recorded[it].max(room[it]));
+        if most != recorded {
+            let room = Room { bytes: most[0], inode_bytes: Some(most[1]), total_bytes };
+            self.replace(&ROOM.into(), &Envelope::of_json(&room)).await?;
+        }
+        let [of_blocks, of_inodes] = [(0, disk.blocks), (1, disk.inodes)].map(|(at, disk)| {
+            disk.less(set_aside_bytes).shortage_bytes().saturating_sub(most[at] - room[at])
+        });
+        // As many files must go as there are inodes lacking, and those are of the average size.
+        let files = of_inodes.div_ceil(disk.bytes_per_inode.max(1));
+        Ok(of_blocks.max(files * own.bytes.div_ceil(own.files.max(1))))
     }
 
     /// The store's disk, and how much `etg` keeps on it. If files come or go meanwhile, the room errs low.
-    async fn measure_usage(&self) -> Result<Option<(Disk, u64)>, StoreError> {
-        let Some((own, before)) = self.folder.as_ref().zip(self.disk().await?) else {
-            return Ok(None);
-        };
+    async fn measure_usage(&self) -> Result<Option<(Resources, Usage)>, StoreError> {
+        let Some(own) = &self.folder else { return Ok(None) };
         let names = self.list(Some(&OWN_FOLDERS.into())).await?;
         let others = try_join_all(names.iter().map(|name| self.get_if_intact(name))).await?;
         let mut folders: Vec<PathBuf> = others.into_iter().flatten().collect();
         // The store's folder may be the top of a disk, where other programs keep files too.
         folders.extend([WINDOWS, TABLES, LOW_WATERMARKS, EXPORTS].map(|it| own.root().join(it)));
-        let device = own.root().metadata()?.dev();
-        let walk = tokio::task::spawn_blocking(move || bytes_in(folders, device));
-        let own_bytes = walk.await.map_err(std::io::Error::from)?;
-        let after = self.disk().await?.filter(|after| after.free_bytes < before.free_bytes);
-        Ok(Some((after.unwrap_or(before), own_bytes)))
+        let (root, device) = (own.root().to_owned(), own.root().metadata()?.dev());
+        let measure = move || {
+            let (before, usage) = (Resources::of(&root)?, usage_of(folders, device));
+            let after = Resources::of(&root)?;
+            Some((min_by_key(before, after, |it| it.scarcer().free_bytes), usage))
+        };
+        Ok(tokio::task::spawn_blocking(measure).await.map_err(std::io::Error::from)?)
     }
 }
 
-/// The space that `folders` take on `device`. One that lies within another counts once.
-fn bytes_in(folders: Vec<PathBuf>, device: u64) -> u64 {
+#[derive(Default)]
+struct Usage {
+    bytes: u64,
+    files: u64,
+}
+
+/// What `folders` take on `device`. One that lies within another counts once.
+fn usage_of(folders: Vec<PathBuf>, device: u64) -> Usage {
     let mut folders = Vec::from_iter(folders.iter().flat_map(|folder| folder.canonicalize()));
     folders.retain(|folder| folder.metadata().is_ok_and(|it| it.dev() == device));
     folders.sort();
     folders.dedup_by(|inner, outer| inner.starts_with(outer));
     let entries = folders.iter().flat_map(|folder| WalkDir::new(folder).same_file_system(true));
-    entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * BLOCK_BYTES)).sum()
+    let sizes =
+        entries.filter_map(|entry| Some(entry.ok()?.metadata().ok()?.blocks() * BLOCK_BYTES));
+    sizes.fold(Usage::default(), |sum, it| Usage { bytes: sum.bytes + it, files: sum.files + 1 })
 }

@@ -254,6 +254,40 @@ fn the_lookback_is_not_given_up_for_another_program() {
     });
 }
 
+#[test]
+fn a_store_that_was_made_on_a_full_disk_keeps_its_lookback_once_there_is_room() {
+    on_a_small_disk(|world, sender| {
+        fs::write(world.path("store/other"), vec![1; 22_000_000]).unwrap();
+        world.etg("init --store store --request-log --reach-time 300ms --hold 0s").succeeds();
+        fs::remove_file(world.path("store/other")).unwrap();
+        let mut up = world.up_receiving(sender, FLAGS);
+        sender.send(&[span(1, 2, 1, SpanKind::Internal)]);
+        for trace in 100..140 {
+            sender.send(&[span(trace, 1, 0, SpanKind::Server)]);
+            std::thread::sleep(std::time::Duration::from_millis(500));
+        }
+        sender.send(&[exception(1)]);
+        up.runs_until("the trace", || !cat(world, "").0.is_empty());
+        assert_eq!(cat(world, "").0, ["1:1,2"]);
+    });
+}
+
+/// Thin traffic makes small files, which use up the inodes while most of the bytes are free.
+#[test]
+fn traces_make_room_for_new_ones_if_their_own_files_use_up_the_inodes() {
+    on_a_disk_of("48m,nr_inodes=600", |world, sender| {
+        let flags = format!("{FLAGS} --lookback 1s --retain-size 24MB");
+        let mut up = world.up_receiving(sender, &flags);
+        sender.send(&[exception(1)]);
+        for trace in 2..=300 {
+            send_with_an_operator(world, sender, exception(trace));
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+        await_trace(world, &mut up, 300);
+        assert!(up.stderr().contains("traces are deleted before they reach --retain-size"));
+    });
+}
+
 /// The other program leaves room for a log of half the size.
 #[test]
 fn the_lookback_is_not_shortened_for_another_program() {
