@@ -169,7 +169,11 @@ fn whole_match(pattern: &str) -> Option<Test> {
         found.get(1).map_or(&br"\{"[..], |it| it.as_bytes()).to_vec()
     };
     let pattern = String::from_utf8(braces.replace_all(pattern.as_bytes(), escape).into()).ok()?;
-    Regex::new(&pattern).and(Regex::new(&format!("^(?:{pattern})$"))).ok().map(Test::Matches)
+    let wildcards = regex::Regex::new(r"(\\.|\[\^?\]?(?:\\.|[^\]])*\])|\.([*+])").ok()?;
+    let any_bytes = wildcards.replace_all(&pattern, |found: &regex::Captures| {
+        found.get(2).map_or(found[0].into(), |it| format!("(?s-u:.){}", it.as_str()))
+    });
+    Regex::new(&pattern).and(Regex::new(&format!("^(?s:{any_bytes})$"))).ok().map(Test::Matches)
 }
 
 /// Without the spaces and the quotes around it.

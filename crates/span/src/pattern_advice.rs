@@ -55,6 +55,15 @@ pub fn with_syntax_corrected(pattern: &str) -> String {
     with_open_ends(&edited(&pattern, literal_dollar))
 }
 
+/// `pattern` with a `.*` or a `.+` that also takes bytes which are no UTF-8. A limit on a value's length may cut a character.
+pub fn with_wildcards_for_any_bytes(pattern: &str) -> String {
+    edited(pattern, |node, _| {
+        let Ast::Repetition(it) = node else { return None };
+        let is_open = matches!(it.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore);
+        (is_open && matches!(*it.ast, Ast::Dot(_))).then(|| (place(&it.ast), "(?s-u:.)".into()))
+    })
+}
+
 /// `pattern` with the edits that `edit` proposes for its nodes, given their text. Of two that overlap, the outer one is made.
 fn edited(pattern: &str, edit: impl Fn(&Ast, &str) -> Option<Edit>) -> String {
     let Some(ast) = parsed(pattern) else { return pattern.into() };

@@ -14,6 +14,7 @@ use crate::Format;
 use crate::attribute::{Attribute, AttributeTest, ValueTest, escape_braces, parse_i64};
 use crate::pattern_advice::{
     each_alternative, translated, with_syntax_corrected, with_values_corrected,
+    with_wildcards_for_any_bytes,
 };
 use crate::rule_advice::{has_open_range, pattern_for, status_class, unquoted};
 use crate::rule_statuses::Statuses;
@@ -342,10 +343,11 @@ impl Rule {
     }
 }
 
-/// The test whether `pattern` matches all of a value.
+/// The test whether `pattern` matches all of a value. Its `.` also stands for a line break, as a message may have several lines.
 fn whole_match(pattern: &str) -> Result<ValueTest, RuleError> {
     // By itself first, because the anchors' brackets would balance those of `a)(b`.
-    let whole = |_| ValueTest::pattern(&format!("^(?:{pattern})$"));
+    let whole =
+        |_| ValueTest::pattern(&format!("^(?s:{})$", with_wildcards_for_any_bytes(pattern)));
     ValueTest::pattern(pattern).and_then(whole).map_err(RuleError::Pattern)
 }
 
@@ -363,6 +365,16 @@ mod tests {
         for text in ["a=~0*5[0-9][0-9]", "a=~-*[0-9]+", "a=~(0*4|0*5).."] {
             assert_eq!(refusal(text), None, "{text}");
         }
+    }
+
+    #[test]
+    fn a_wildcard_stands_for_line_breaks_and_for_a_character_that_a_limit_has_cut() {
+        let matches =
+            |pattern, value: &[u8]| whole_match(pattern).unwrap().passes(Attribute::Text(value));
+        assert!(matches("Timeout.*", b"Timeout after 3 s\n\tat Db.query"));
+        assert!(matches(".+Timeout.*?", b"caf\xe9: Timeout in \xe2\x82"));
+        assert!(matches("a.b", b"a\nb") && matches("a.b", "aéb".as_bytes()));
+        assert!(!matches("a[.]*b", b"axb") && !matches(r"a\.+b", b"axb"));
     }
 
     #[test]
@@ -657,7 +669,7 @@ mod tests {
             ("a>=500 and a<600", "one attribute"),
             ("a=b,c=d", "one attribute"),
             ("a=~b.* or c=d", "one attribute"),
-            ("a=b.c*", r"'a=~(?s)b\.c.*'"),
+            ("a=b.c*", r"'a=~b\.c.*'"),
             ("a!=500,503", "'a!~500|503'"),
             ("a=[x, y]", "'a=~x|y'"),
             ("a=x or y", "'a=~x|y'"),

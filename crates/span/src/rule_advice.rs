@@ -39,9 +39,7 @@ pub fn pattern_for(value: &str, is_rpc_status: bool) -> Option<String> {
     if items.len() > 1 && items.iter().any(|it| is_phrase(it)) {
         patterns.push(escaped(value));
     }
-    let pattern = patterns.join("|");
-    // A wildcard also stands for line breaks.
-    Some(if pattern.contains(".*") { format!("(?s){pattern}") } else { pattern })
+    Some(patterns.join("|"))
 }
 
 /// Whether `value` is or lists a range without an end, such as `500+` or `>=500`.

@@ -107,11 +107,9 @@ fn a_rule_matches_what_was_meant_in_every_format() {
 #[test]
 fn a_rule_that_would_miss_is_refused_by_every_command_that_takes_one() {
     let world = World::new(1);
-    for (rule, advice) in [
-        ("duration>2000", "own attributes"),
-        ("a=b and c=d", "one attribute"),
-        ("a=b*", "a=~(?s)b.*"),
-    ] {
+    for (rule, advice) in
+        [("duration>2000", "own attributes"), ("a=b and c=d", "one attribute"), ("a=b*", "a=~b.*")]
+    {
         configure(&world, &[rule]);
         let refusal = world.up("--config etg.toml").fails();
         assert!(refusal.contains(rule) && refusal.contains(advice), "{refusal}");
