@@ -98,9 +98,10 @@ impl Policies {
         self.triggers().filter_map(Trigger::millis).min()
     }
 
-    /// Whether a span that is no trigger can be the one that makes a policy keep its trace. Only one part of an `and` is its trigger.
+    /// Whether a span that is no trigger can be the one that makes a policy keep its trace. Only one part of an `and` is its trigger,
+    /// and no part of a `drop` is, although a trace can outgrow that.
     pub fn can_be_completed(&self) -> bool {
-        self.list.iter().any(|it| !it.drops && it.test.questions() > 1)
+        self.list.iter().any(Policy::can_turn)
     }
 
     /// Whether any policy keeps a trace for what its spans are, and not by its ID alone.

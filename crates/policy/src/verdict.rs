@@ -118,19 +118,21 @@ impl Policies {
     pub fn is_advanced_by(&self, id: [u8; 16], judged: &Evidence, new: Evidence) -> bool {
         let mut sum = *judged;
         sum += new;
-        self.awaiting(id, judged).any(|it| it.test.is_advanced(judged, &sum, false))
+        self.awaiting(id, judged).any(|it| it.test.is_advanced(judged, &sum, it.drops))
     }
 
-    /// The policies that a further span which is no trigger could make keep this `trace`.
+    /// The policies that a further span which is no trigger could make keep this `trace`, or cease to drop it.
     fn awaiting(&self, id: [u8; 16], trace: &Evidence) -> impl Iterator<Item = &Policy> {
         let mut without_limits = move |lot: Lot| match lot {
             Lot::Draw(draw) => draw.takes(id),
             Lot::Limit(_) => true,
         };
         self.list().iter().filter(move |it| {
-            it.test.questions() > 1
-                && it.triggers.iter().any(|it| it.fires(id, trace))
-                && !it.test.passes(trace, &mut without_limits)
+            let is_wanted = match it.drops {
+                true => self.is_triggered(id, trace),
+                false => it.triggers.iter().any(|it| it.fires(id, trace)),
+            };
+            it.can_turn() && is_wanted && it.test.passes(trace, &mut without_limits) == it.drops
         })
     }
 
@@ -228,7 +230,26 @@ impl Trial<'_> {
     }
 }
 
+impl Policy {
+    /// Whether a span that is no trigger can turn its answer in favour of a trace.
+    pub(crate) fn can_turn(&self) -> bool {
+        if self.drops { self.test.can_become(false) } else { self.test.questions() > 1 }
+    }
+}
+
 impl Test {
+    /// Whether further spans can change its answer to `passed`.
+    fn can_become(&self, passed: bool) -> bool {
+        match self {
+            Self::SomeSpan(_) => passed,
+            Self::Lasts(range) | Self::Spans(range) => passed || *range.end() < u64::MAX,
+            Self::Drawn(_) | Self::Within(_) => false,
+            Self::Not(inner) => inner.can_become(!passed),
+            Self::All(parts) => parts.iter().any(|it| it.can_become(passed)),
+            Self::First(parts) => parts.iter().any(|it| it.0.can_become(passed)),
+        }
+    }
+
     /// See [`Policies::is_advanced_by`]. `is_negated` says that the trace is wanted to fail this test.
     fn is_advanced(&self, judged: &Evidence, sum: &Evidence, is_negated: bool) -> bool {
         // A trace only grows, so it can enter a range from below, or leave one at its end.

@@ -370,6 +370,30 @@ fn a_value_with_a_separate_accent_is_warned_of_with_its_usual_form() {
 }
 
 #[test]
+fn a_dropped_trace_is_judged_again_if_a_later_span_can_undo_the_drop() {
+    let with_drop = |test: &str| {
+        let drop =
+            format!("{{name: d, type: drop, drop: {{drop_sub_policy: [{{name: t, {test}}}]}}}}");
+        policies(&[&drop, &ottl("span", r#"name == "checkout""#)])
+    };
+    let span = |name, millis: u64| json!({"name": name, "startTimeUnixNano": "1", "endTimeUnixNano": millis * 1_000_000});
+    for test in [
+        "type: not, not: {not_sub_policy: {name: s, type: latency, latency: {threshold_ms: 5000}}}",
+        "type: latency, latency: {threshold_ms: 0, upper_threshold_ms: 5000}",
+        "type: span_count, span_count: {min_spans: 1, max_spans: 1}",
+    ] {
+        let policies = with_drop(test);
+        let [first, slow, other] = [span("checkout", 10), span("job", 10_000), span("other", 10)]
+            .map(|it| evidence(&policies, it));
+        assert_eq!(policies.verdict([1; 16], &first, &Shares::default()).dropped_by, Some(0));
+        assert!(policies.can_be_completed() && policies.awaits_more([1; 16], &first), "{test}");
+        assert!(policies.is_advanced_by([1; 16], &first, slow), "{test}");
+        assert!(!policies.awaits_more([1; 16], &other), "no policy would keep it");
+    }
+    assert!(!with_drop("type: status_code, status_code: {status_codes: [OK]}").can_be_completed());
+}
+
+#[test]
 fn of_a_key_that_comes_twice_the_first_value_counts() {
     let twice = ["a", "b"].map(|it| json!({"key": "k", "value": {"stringValue": it}}));
     let span = json!({"attributes": twice, "events": [{"attributes": twice}]});
