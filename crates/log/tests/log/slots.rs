@@ -7,6 +7,7 @@ use etg_log::{AppendError, Appender, Identity, Log, RECEIVERS_MAX, Rescue, SlotD
 use etg_source::{Ending, check_cursor};
 use etg_stream::{BootTime, Cursor, StreamId};
 use futures::TryStreamExt;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::common::{appender, contents, in_folder, in_memory, plain};
@@ -103,4 +104,24 @@ async fn a_receiver_knows_the_newest_revision_only_while_a_leader_announces_it()
         _ = tokio::time::timeout(Duration::from_secs(1), log.announce_revisions(|| adopted)).await;
         assert_eq!(announcements.newest_revision(&log).await.unwrap(), announced);
     }
+}
+
+/// A page of the listing takes 2 s, so all of them take far longer than a write or a call may.
+#[tokio::test(start_paused = true)]
+async fn the_end_of_a_long_slot_is_found_in_time_after_a_restart() {
+    const SEGMENTS: u64 = 30_000;
+    let (log, objects) = in_memory().await;
+    appender(&log, 0, u64::MAX).append(plain("first")).await.unwrap();
+    let name = |segment: u64| format!("segments/000/{segment:012}").into();
+    for segment in (1..SEGMENTS).filter(|it| !(5_000..9_000).contains(it)) {
+        objects.copy(&name(0), &name(segment)).await.unwrap();
+    }
+    let delays = ThrottleConfig {
+        wait_list_per_entry: Duration::from_millis(2),
+        wait_get_per_call: Duration::from_millis(50),
+        ..ThrottleConfig::default()
+    };
+    let slow = Log::new(std::sync::Arc::new(ThrottledStore::new(objects, delays)));
+    let extents = tokio::time::timeout(Duration::from_secs(8), slow.extents()).await;
+    assert_eq!(extents.expect("it lists the whole slot").unwrap().pop(), Some(0..SEGMENTS));
 }
