@@ -48,6 +48,7 @@ was doing other work too. Every answer was right.
 - [Whole traces, measured](whole-traces-measured.md): the real program on real SDKs, beside `tail_sampling`, and what holding costs.
 - [Where to hold a trace](where-to-hold.md): in the assemblers, as a list that each window hands on to the next. The next entry replaces it.
 - [A table of traces](table-of-traces.md): with a reach in time, each shard is a fold over the plans, and a window costs what is new in it.
+- [Taking spans in batches](taking-spans-in-batches.md): how a trace gets spans from earlier parts, with no request of its own.
 - [One model of the senders](sender-model.md): plans record faults, and every wait and mark follows from those and from what an operator declares.
 - [Saving held traces](saved-rows.md): a takeover need not pull them again, and a small log need not cut them short.
 - [Keys and prefetching](keys-and-prefetching.md): one key for each trace, compressed pulls, and steps that overlap their waits.

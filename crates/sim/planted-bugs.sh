@@ -1034,6 +1034,15 @@ plant repair-ignores-the-listed-marks is_repaired_without_the_saved_tables \
     'it.is_degraded || guesses.is_some()' 'false'
 
 file=assembler/src/table/sampled_spans.rs
+plant traces-that-seem-whole-take-nothing a_trace_that_seems_whole_takes \
+    'is_stored || !was_overlooked(it)' 'it'
+plant sampled-outputs-are-looked-up-one-by-one 'fail_within_the_lookback_cost_no_request fail_after_the_lookback_cost_no_request' \
+    'length.min(batch.len())' '1'
+file=assembler/src/table/deciding.rs plant vetoes-are-looked-up-one-by-one old_traces_beside_a_drop_policy \
+    'self.find_vetoed(window.plan, batch).await?' 'self.find_vetoed(window.plan, &mut batch[..1]).await?'
+file=assembler/src/table/taking.rs
+plant a-list-serves-traces-that-it-lacks assemblers_with_different_batches \
+    'list.traces.contains_key(&it.id)' 'true'
 plant taken-spans-vouch-for-the-rest takes_its_root_from_the_sampled_output \
     '!it.row.pulled.may_have(hash)' 'false'
 
@@ -1094,7 +1103,7 @@ plant new-member-takes-the-lead 'a_lost_machine_expires_and_comes_back the_first
 file=table/src/routing.rs plant late-records-have-no-tenant late_records_keep_the_tenant \
     'tenant.clone()' 'Tenant::default()'
 file=assembler/src/table/examining.rs plant failure-changes-the-tenant a_sampled_trace_keeps_its_tenant \
-    'was_sampled && plan.version >= Version::V15' 'false'
+    'self.sampled_routings.get(&id)' 'None::<&Routing>'
 file=assembler/src/table/exporting.rs plant tenants-share-one-limit a_flood_in_one_tenant \
     'plan.settings.tenant_attribute.is_some()' 'false'
 # Early pieces.
@@ -1109,7 +1118,10 @@ file=table/src/row.rs plant growing-trace-gets-no-piece a_trace_that_keeps_growi
 file=table/src/row.rs plant only-snapshots-are-pieces a_trace_that_is_held_already_gets_a_piece \
     'self.gets_a_piece(window, findings)' 'false'
 file=assembler/src/table/examining.rs plant piece-repeats-the-sampled-trace a_piece_leaves_out_what_a_sampled \
-    'is_early_piece && !has_unsent_spans' 'false'
+    'match is_early_piece {
+            true => (due, copies),
+            false => (Due { exported_in: None, ..due }, &BTreeSet::new()),
+        }' '(Due { exported_in: None, ..due }, &BTreeSet::new())'
 file=table/src/early.rs plant change-of-tenant-is-not-noted a_trace_says_that_its_pieces_had_another_tenant \
     'self.tenant.as_ref() != Some(&notes.tenant)' 'false'
 

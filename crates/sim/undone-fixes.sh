@@ -247,7 +247,7 @@ file=assembler/src/table/examining.rs
 plant 32-giant-is-not-remembered no_copy_of_a_giant_trace \
     'late_span_key(trace, hash)' 'late_span_key(trace, EntryHash(0))'
 plant 32-giant-late-record-is-not-compared no_copy_of_a_giant_trace \
-    'found.contains(&span_key)' 'false'
+    'found.contains(it)' 'false'
 plant 32-copies-with-one-start-are-kept no_copy_of_a_giant_trace \
     '!seen.insert(hash).map_err(SpillError::from)?' 'false'
 

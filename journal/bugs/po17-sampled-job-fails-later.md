@@ -24,7 +24,7 @@
 | Save the spans of growing sampled traces in the table | On paper. It stores them twice, for the few that fail |
 | Copy the spans while the error trace is written | On paper. The hold rule would still see a missing parent, and mark a whole trace `hold_expired` |
 | Copy them at every examination | On paper. A rebuilt table examines at other times, and each snapshot would read the parts again |
-| **Copy them when the row is about to be released, and examine it again** | Chosen (`table/src/sampled_output.rs`, `assembler/src/table/sampled_spans.rs`) |
+| **Copy them when the row is about to be released, and examine it again** | Chosen (`table/src/outputs.rs`, `assembler/src/table/outputs.rs`) |
 
 Each late record of a sampled trace now leaves a record with its spans' hashes, under a key of its own. A part is read only if its hashes show a span that the row lacks.
 Records from before the lookback are looked up only in a batch that has a trace with an old start or an open end, as that lookup covers a day.
@@ -40,7 +40,7 @@ No plan can promise those parts, as each retained window would then keep a furth
 Two more seeds had wrong marks. A trace whose sampled spans are gone now gets `began_before_lookback` only if it has no other mark, and `lookback_shortened` is lifted if the sampled output was unmarked and still watched at the error.
 Those five of 400 seeds then passed, as did 400 fresh ones from 683500000. Two are frozen.
 
-**What remains.** If retention has deleted the sampled trace, the error trace lacks those spans and is marked. The copies do not count towards `--retain-size`.
+**What remains.** If retention has deleted the sampled trace, the error trace lacks those spans and is marked. Since version 16, [a whole batch of traces takes its spans at once](../taking-spans-in-batches.md).
 The trace can be whole and still be marked `began_before_lookback`, as nothing proves that the sampled trace was watched without a break. Late records that an earlier release wrote are not found.
 
 ## What an independent reading found
@@ -56,4 +56,4 @@ The trace can be whole and still be marked `began_before_lookback`, as nothing p
 
 The first has the script `sampled::an_error_trace_that_takes_its_root_from_the_sampled_output_…`, and the third and fourth have unit tests.
 
-One finding was only read, and stays. A late record that was over the limit on exports counts as exported with its trace, so exporters leave its spans out of the error trace too.
+One finding was only read: a late record that was over the limit on exports counted as exported with its trace. [KB14](kb14-sampled-trace-is-sent-twice.md) has the end of that.

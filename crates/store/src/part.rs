@@ -39,7 +39,7 @@ use crate::unpacked::Unpacked;
 use crate::{Abridger, Store, StoreError, StoredPlan};
 
 /// A reader keeps up to this many bytes of a part's pages in memory, and more in a temporary file.
-const SPOOL_BYTES: usize = 4 << 20;
+pub(crate) const SPOOL_BYTES: usize = 4 << 20;
 /// So many pages of a part are fetched at once, or more if they come to no more than so many bytes.
 const PAGES_AT_ONCE_MIN: u64 = 4;
 const PAGES_AT_ONCE_MAX: u64 = 32;
@@ -139,7 +139,7 @@ pub(crate) struct Header {
     pub answers: Answers,
     /// A hash of the uncompressed content of all pages.
     pub digest: u64,
-    /// The size of the separate pages, each in whole blocks of a disk.
+    /// The size of the separate pages and of the [taken spans](crate::taken_spans), each object in whole blocks of a disk.
     pub pages_bytes: u64,
     /// As [`PartSummary::gaps`].
     #[serde(default, skip_serializing_if = "is_default")]
@@ -511,10 +511,7 @@ impl PartReader {
             return Ok(Some(Page(items)));
         }
         let items = self.page.unread.take(self.format, abridger, |start, bytes| {
-            let mut context = Vec::with_capacity(bytes.min(self.format.record_bytes_max()));
-            self.shared.seek(SeekFrom::Start(start)).ok()?;
-            (&mut self.shared).take(bytes as u64).read_to_end(&mut context).ok()?;
-            (context.len() == bytes).then_some(context)
+            shared_context(&mut self.shared, self.format, start, bytes)
         });
         Ok(Some(Page(items.ok_or_else(|| StoreError::damaged(&self.name, "damaged"))?)))
     }
@@ -668,6 +665,19 @@ async fn read_shared(
         all_frames.push(frames);
     }
     Ok((shared, all_frames))
+}
+
+/// The context of so many `bytes` that has this `start` among the `shared` ones of a part.
+pub(crate) fn shared_context(
+    shared: &mut SpooledTempFile,
+    format: Format,
+    start: u64,
+    bytes: usize,
+) -> Option<Vec<u8>> {
+    let mut context = Vec::with_capacity(bytes.min(format.record_bytes_max()));
+    shared.seek(SeekFrom::Start(start)).ok()?;
+    shared.take(bytes as u64).read_to_end(&mut context).ok()?;
+    (context.len() == bytes).then_some(context)
 }
 
 pub(crate) async fn get_page(

@@ -10,6 +10,7 @@ use etg_core::{Doubt, Doubts, Export, Plan, WindowId};
 use etg_index::EntryHash;
 
 use crate::records::{BlockId, Past, Record};
+use crate::routing::Routing;
 
 /// What the records of one sampled trace say about its output.
 #[derive(Debug, Default)]
@@ -66,9 +67,9 @@ impl SampledOutputs {
         self.past.released_in.filter(|_| matches!(self.past.export, Export::Sent(_)))
     }
 
-    /// The spans that are known to have been output.
-    pub fn known_spans(&self) -> impl Iterator<Item = EntryHash> {
-        self.spans.values().flatten().copied()
+    /// Where the sampled trace has gone.
+    pub fn routing(&self) -> &Routing {
+        &self.past.routing
     }
 
     /// The parts to read, oldest first, for an error trace that `has` a span or not, or cannot tell. Where the records do not
@@ -94,12 +95,6 @@ impl SampledOutputs {
 /// What is known of the sampled output of an error trace that is due.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum SampledSpans {
-    /// Its records were not looked up.
-    Unknown,
-    /// It has records as a sampled trace.
-    Recorded,
-    /// The store has what it has taken, and a repair is about to use that.
-    Stored,
     /// The row lacks no span of that output, as far as can be told.
     Settled,
     /// That output had all its spans from before its first error, so it has lost none by a shortened lookback.
@@ -109,11 +104,6 @@ pub enum SampledSpans {
 }
 
 impl SampledSpans {
-    /// Whether the row must wait for more to be known, given that it `may_lack` spans of a sampled output.
-    pub fn is_awaited(self, may_lack: bool) -> bool {
-        self == Self::Stored || may_lack && matches!(self, Self::Unknown | Self::Recorded)
-    }
-
     /// The marks of a trace that would otherwise have these `doubts`. Nothing proves that a trace has all its spans
     /// if it `has_outlasted` the lookback, even if it has all that a shorter one would have cost it.
     pub fn doubts(self, doubts: Doubts, has_outlasted: bool) -> Doubts {

@@ -65,7 +65,7 @@ impl Limiter {
         admitted.map_or(Export::OverLimit, |it| Export::Sent(it.and(Threshold(threshold)).0))
     }
 
-    /// Charges the `spans` of an error trace with this `key`, which was exported as a sampled trace.
+    /// Charges the new `spans` of an error trace with this `key`, which was exported as a sampled trace.
     pub fn spend(&mut self, (key, tenant): (TraceKey, &Tenant), spans: u64, arrival: &Arrival) {
         self.last_key = Some(key);
         self.limits.of_tenant(tenant.name(), spans, arrival).spend(spans, arrival);

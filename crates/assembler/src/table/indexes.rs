@@ -370,7 +370,7 @@ impl Indexes {
                     while keys.next_if(|&it| it < key).is_some() {}
                     let Some(&next) = keys.peek() else { break };
                     if next == key
-                        && kind == IndexKind::Records
+                        && matches!(kind, IndexKind::Records | IndexKind::SampledRecords)
                         && !matches!(file.place, Place::Local(_))
                     {
                         let id = (file.about.checksum, in_page[0].0);

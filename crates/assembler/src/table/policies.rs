@@ -1,5 +1,7 @@
 //! What the table does for the [verdicts](crate::judging) on its rows.
 
+use std::collections::BTreeSet;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
 use etg_core::{Export, Plan, WindowId};
@@ -8,7 +10,7 @@ use etg_rpc::protocol::CallError;
 use etg_span::TraceKey;
 use etg_store::PartWriter;
 use etg_synopsis::Analyser;
-use etg_table::IndexKind;
+use etg_table::{Class, IndexKind, Record};
 
 use super::arrival::terms_of;
 use super::examining::Due;
@@ -63,6 +65,29 @@ impl<'a> Table<'a> {
         let index = (IndexKind::RateBudgets, key);
         self.states.rate_limits = Some(self.record_state(plan, index, budgets, part).await?);
 
+        Ok(())
+    }
+
+    /// Sets [`Due::was_vetoed`] for the rows of `batch`.
+    pub(super) async fn find_vetoed(
+        &mut self,
+        plan: &Plan,
+        batch: &mut [Due],
+    ) -> Result<(), CallError> {
+        let sampled = batch.iter().filter(|it| it.is_pending && it.class == Class::Sampled);
+        let keys = Vec::from_iter(BTreeSet::from_iter(sampled.map(|it| it.key)));
+        let mut vetoed = BTreeSet::new();
+        let take = |_, value: &[u8], windows: &Range<WindowId>| {
+            for record in IndexKind::decode::<Record>(value) {
+                let record = record?;
+                let counts = record.is_veto() && windows.contains(&record.window());
+                vetoed.extend(counts.then(|| record.id()));
+            }
+            Ok(ControlFlow::Continue(()))
+        };
+        let index = (IndexKind::SampledRecords, plan.sampled_records_from()..plan.window);
+        _ = self.indexes.find(self.assembler, index, &keys, take).await?;
+        batch.iter_mut().for_each(|it| it.was_vetoed = Some(vetoed.contains(&it.id)));
         Ok(())
     }
 

@@ -32,6 +32,11 @@ impl<'a> SpanReader<'a> {
         Self { spans, kept, chain: (kept.spans, false), chunk: Vec::new(), next: (0, 0) }
     }
 
+    /// Gives only those ahead.
+    pub fn ahead(spans: &'a Spans, kept: &'a Kept) -> Self {
+        Self { chain: (kept.spans_ahead, true), ..Self::new(spans, kept) }
+    }
+
     pub fn next(&mut self) -> Result<Option<Stored<'_>>, SpillError> {
         loop {
             let (at, pushed_at) = self.next;

@@ -28,6 +28,7 @@ use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::listing::blocks_of;
 use super::rare::RareTraces;
 use super::spans::Spans;
+use super::taking::Takings;
 use super::under_way::Searches;
 use super::{Table, table_of};
 use crate::Assembler;
@@ -68,8 +69,8 @@ impl Assembler {
             let marks = self.store.lookback_marks(&plan, shard, gaps.0.len()).await?;
             table.original_marks = marks.filter(|it| it.is_degraded || guesses.is_some());
             if plan.may_sample() {
-                table.stored_takers =
-                    Some(self.store.traces_that_have_taken((plan.window, shard)).await?);
+                let lists = self.store.all_taken_spans((plan.window, shard)).await?;
+                table.takings = Takings::of_repair(lists);
             }
             let background = table.background.clone();
             let part = async {
@@ -119,7 +120,7 @@ impl<'a> Table<'a> {
         Ok(Self {
             assembler,
             guesses: None,
-            stored_takers: None,
+            takings: Takings::default(),
             original_marks: None,
             is_standby: false,
             surveys_alike_from: None,

@@ -14,6 +14,7 @@
 //! Each new row is recorded as a [`Trigger`], in the part and in the indexes. A takeover reads those, and need not ask the
 //! collectors for old triggers.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use etg_core::{BlockEntry, DecodeError, Plan, WindowId};
@@ -450,9 +451,20 @@ impl<'a> Table<'a> {
         let (mut sorted, mut last) = (triggered.sorted().await?, None);
         let mut recorded = [IndexKind::Triggers, IndexKind::SampledRecords, IndexKind::Records]
             .map(|it| (it, Additions::default()));
-        while let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id()) {
+        let (mut batch, mut requested) = (VecDeque::new(), BTreeSet::new());
+        loop {
+            if batch.is_empty() {
+                while batch.len() < self.batch_length()
+                    && let Some(id) = sorted.next()?.map(|(key, _)| key.trace_id())
+                {
+                    batch.push_back((id.key(self.secret), id));
+                }
+                let shed =
+                    batch.iter().map(|it| it.0).filter(|&it| !table_of(plan).shedding.keeps(it));
+                requested = self.requested_among(plan, shed).await?;
+            }
+            let Some((key, id)) = batch.pop_front() else { break };
             self.yield_if_busy().await;
-            let key = id.key(self.secret);
             let look =
                 |it: &mut Kept| Some((it.row.trigger(plan.window), it.row.as_pending()?.origin));
             let found = self.rows.with(key, id, look).map_err(SpillError::from)?.flatten();
@@ -461,7 +473,7 @@ impl<'a> Table<'a> {
             };
             let is_shed = trigger.is_some()
                 && !table_of(plan).shedding.keeps(key)
-                && !self.requested_among(plan, [key].into_iter()).await?.contains(&id);
+                && !requested.contains(&id);
             let (kind, additions) =
                 &mut recorded[if trigger.is_some() { usize::from(is_shed) } else { 2 }];
             let encoded = additions.push(key, |value| match trigger {

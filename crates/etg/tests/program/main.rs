@@ -74,6 +74,7 @@ mod stalled_stream;
 mod status;
 mod storage;
 mod suspension;
+mod taken_spans;
 mod terminal;
 mod time;
 mod unusable_input;
