@@ -1033,7 +1033,7 @@ file=assembler/src/table/recovery.rs
 plant repair-ignores-the-listed-marks is_repaired_without_the_saved_tables \
     'it.is_degraded || guesses.is_some()' 'false'
 
-file=assembler/src/table/sampled_spans.rs
+file=assembler/src/table/outputs.rs
 plant traces-that-seem-whole-take-nothing a_trace_that_seems_whole_takes \
     'is_stored || !was_overlooked(it)' 'it'
 plant sampled-outputs-are-looked-up-one-by-one 'fail_within_the_lookback_cost_no_request fail_after_the_lookback_cost_no_request' \
@@ -1155,11 +1155,11 @@ file=assembler/src/table/keeping.rs
 plant a-kept-trace-gets-no-row a_trace_that_is_asked_for_twice \
     'whereabouts.and_then(|it| it.trigger(plan, id))' 'None'
 plant a-dropped-trace-is-not-resent an_error_trace_that_exporters_have_left_out \
-    '(!past.is_exported() || has_unsent_late) && whereabouts.is_some()' 'false'
+    '!past.is_exported() || has_unsent_late' 'false'
 plant unsent-late-records-stay-unsent late_records_that_the_limit_has_left_out \
     'past.routing.has_unsent_spans() && !past.routing.is_requested' 'false'
 plant resent-late-records-come-with-the-failure late_records_that_the_limit_has_left_out \
-    'is_resent && routing.unsent_late_at >= Some(table_of(plan).searches_from)' 'false'
+    'routing.has_resent_late |= is_resent' '()'
 file=assembler/src/table/resending.rs plant a-resent-trace-repeats-its-sampled-spans a_resent_error_trace_leaves_out \
     'routing.exported_in.map(|_| Exception::SentAsSampled)' 'None'
 file=assembler/src/table/examining.rs
@@ -1167,8 +1167,16 @@ plant a-kept-trace-is-never-old keeping::a_trace_whose_start_has_left \
     'is_requested && kept.row.class() == Class::Sampled' 'false'
 plant a-request-lapses-at-a-failure no_policy_drops_a_kept_trace \
     'if is_requested { TraceNotes::of_requested() } else { verdict }' 'verdict'
+file=assembler/src/table/outputs.rs plant only-the-lookback-is-resent 'are_resent_from_the_store a_kept_trace_that_fails_has_had resent_traces_cost_no' \
+    'has_left_lookback(it, table_of(plan))' 'false'
+file=assembler/src/table/examining.rs
+plant unsent-spans-count-as-exported sends_just_what_the_limit_has_left_out 'self.has_unsent_spans' 'false'
+plant repeated-spans-are-charged is_charged_only_for_its_new_spans \
+    'findings.spans.saturating_sub(self.repeated_spans)' 'findings.spans'
+file=assembler/src/table/links.rs plant links-are-followed-at-the-release the_links_of_a_held_trace \
+    'kept.row.as_pending().is_some()' 'false'
 file=assembler/src/table/links.rs plant all-links-are-followed no_more_than_128_links \
-    'linked.len() > KeepRequest::LINKS_MAX' 'false'
+    'new.len() > room' 'false'
 file=assembler/src/table/examining.rs plant a-link-alone-is-kept a_trace_that_is_only_linked_to \
     'findings.spans > 0' 'true'
 file=assembler/src/table/keeping.rs

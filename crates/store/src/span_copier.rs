@@ -9,12 +9,14 @@ use std::io::Write;
 
 use etg_core::{Doubt, Doubts, WindowId};
 use etg_span::{Format, Shard, TraceId};
+use etg_table::Class;
 use futures::future::try_join_all;
 use object_store::path::Path;
 use tempfile::SpooledTempFile;
 
 use crate::content::Content;
 use crate::envelope::Envelope;
+use crate::names::part_name;
 use crate::part::{Header, PageHeader, SAMPLED, SHARED, SPOOL_BYTES, page_name, shared_context};
 use crate::taken_spans::{Piece, REQUEST_BYTES, next_round, piece_name, unless_damaged};
 use crate::unpacked::Unpacked;
@@ -24,8 +26,16 @@ const PIECE_BYTES: usize = 1 << 20;
 /// A trace takes no further spans beyond this size, with their contexts.
 const TAKEN_BYTES_MAX: usize = 64 << 20;
 
-/// An earlier part, and the traces that are wanted of it. Each comes with whether it is known to lack a span of that part.
-pub type Source = ((WindowId, Shard), BTreeMap<TraceId, bool>);
+/// An earlier part, and the traces of one class that are wanted of it.
+#[derive(Debug)]
+pub struct Source {
+    /// Its window and its shard.
+    pub part: (WindowId, Shard),
+    /// The class as which it has output them.
+    pub class: Class,
+    /// Each with whether it is known to lack a span of that part.
+    pub traces: BTreeMap<TraceId, bool>,
+}
 
 /// See the [module](self).
 pub struct SpanCopier<'a> {
@@ -48,7 +58,8 @@ struct WantedPage {
     /// The place of its part among those that are being read.
     source: usize,
     name: Path,
-    checksum: u64,
+    /// The part's own object has none.
+    checksum: Option<u64>,
     is_shared: bool,
     part_doubts: Doubts,
     /// The average size of the pages like it.
@@ -105,32 +116,40 @@ impl<'a> SpanCopier<'a> {
     /// The pages to read of a part. One that is gone or damaged has none.
     async fn wanted_pages(
         &self,
-        (source, &((window, shard), ref traces)): (usize, &Source),
+        (source, &Source { part: (window, shard), class, ref traces }): (usize, &Source),
     ) -> Result<Vec<WantedPage>, StoreError> {
         if !traces.keys().any(|it| self.has_room(it)) {
             return Ok(Vec::new());
         }
-        let Some((Some(header), _)) = self.from.part_header(window, shard).await? else {
+        let Some((Some(header), own_bytes)) = self.from.part_header(window, shard).await? else {
             return Ok(Vec::new());
         };
         let Header { pages, part_doubts, pages_bytes, counts, .. } = &header;
-        let sampled_count = pages[SAMPLED].iter().map(Vec::len).sum::<usize>();
+        let page = |name, checksum, bytes| WantedPage {
+            source,
+            name,
+            checksum,
+            is_shared: false,
+            part_doubts: *part_doubts,
+            bytes,
+        };
         let wanted = |section: usize| {
-            let (bytes, count) = match section {
-                SHARED => (pages_bytes.saturating_sub(counts.sampled_bytes), pages[SHARED].len()),
-                _ => (counts.sampled_bytes, sampled_count),
+            let (bytes, alike) = match SAMPLED.contains(&section) {
+                true => (counts.sampled_bytes, SAMPLED),
+                false => (pages_bytes.saturating_sub(counts.sampled_bytes), 0..SHARED + 1),
             };
-            pages[section].iter().map(move |&checksum| WantedPage {
-                source,
-                name: page_name(window, shard, section, checksum),
-                checksum,
+            let count = pages[alike].iter().flatten().count() as u64;
+            pages[section].iter().map(move |&sum| WantedPage {
                 is_shared: section == SHARED,
-                part_doubts: *part_doubts,
-                bytes: bytes / count as u64,
+                ..page(page_name(window, shard, section, sum), Some(sum), bytes / count)
             })
         };
-        let sections = [SHARED, Section::SampledLate as usize, Section::Sampled as usize];
-        Ok(sections.into_iter().flat_map(wanted).collect())
+        let (sections, own) = match class {
+            Class::Error => ([Section::Late, Section::Traces], Some(part_name(window, shard))),
+            Class::Sampled => ([Section::SampledLate, Section::Sampled], None),
+        };
+        let sections = [SHARED].into_iter().chain(sections.map(|it| it as usize));
+        Ok(sections.flat_map(wanted).chain(own.map(|it| page(it, None, own_bytes))).collect())
     }
 
     /// Copies from the `pages` of some `sources`.
@@ -142,10 +161,10 @@ impl<'a> SpanCopier<'a> {
     ) -> Result<(), StoreError> {
         let (from, mut fetched) = (self.from, Vec::new().into_iter().peekable());
         let fetch = async |page: &WantedPage| {
-            let read = from.get_as(&page.name, |it| (it.checksum() == page.checksum).then_some(it));
-            unless_damaged(read.await)
+            let is_right = |it: &Envelope| page.checksum.is_none_or(|sum| it.checksum() == sum);
+            unless_damaged(from.get_as(&page.name, |it| Some(it).filter(is_right)).await)
         };
-        for (source, (_, traces)) in sources.iter().enumerate() {
+        for (source, Source { traces, .. }) in sources.iter().enumerate() {
             let (shared, copied) = (SpooledTempFile::new(SPOOL_BYTES), BTreeSet::new());
             let mut progress = Progress { shared, current: None, copied, is_broken: false };
             loop {

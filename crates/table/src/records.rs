@@ -209,7 +209,8 @@ enum Event {
     Undecided,
     /// Rate limits have left it out. This goes with the record of that verdict. Since version 14.
     Refused(Refusal),
-    /// A late record of a sampled trace was output, with these spans unless they are many. See [`extension_key`].
+    /// A late record was output, with these spans unless they are many. See [`extension_key`]. An error trace has this only for
+    /// those that exporters leave out, and only since version 16.
     Extended { hashes: Vec<[u8; 8]> },
     /// As [`Self::Dropped`], but a further span makes a row again if it adds to this evidence, which the assembler encodes.
     Weighed { evidence: Vec<u8> },
@@ -298,7 +299,7 @@ impl Record {
         Self::new(id, window, Event::Weighed { evidence })
     }
 
-    /// A late record of the sampled trace was output, with the spans of these `hashes`. If they are many, none is kept.
+    /// A late record of the trace was output, with the spans of these `hashes`. If they are many, none is kept.
     pub fn extended(id: TraceId, window: WindowId, hashes: &[EntryHash]) -> Self {
         let hashes = if hashes.len() > Self::HASHES_MAX { &[] } else { hashes };
         let hashes = hashes.iter().map(|hash| hash.0.to_le_bytes()).collect();
@@ -365,6 +366,11 @@ impl Record {
     /// Whether it says that the trace is to be kept.
     pub fn is_request(&self) -> bool {
         self.event == Event::Requested
+    }
+
+    /// Whether it says that the limit on exports has left out late records of the trace.
+    pub(crate) fn tells_of_unsent_late(&self) -> bool {
+        matches!(&self.event, Event::Routed(it) if it.unsent_late_at.is_some())
     }
 
     /// Whether it says that the trace was output.
@@ -587,7 +593,7 @@ pub fn late_span_key(trace: TraceKey, span: EntryHash) -> TraceKey {
     TraceKey(xxhash_rust::xxh3::xxh3_64_with_seed(&span.0.to_le_bytes(), trace.0))
 }
 
-/// The key in [`IndexKind::SampledRecords`] of a trace's [extensions](Record::extended). A trace that keeps growing has one for
+/// The key among the [records of its class](Class::records) of a trace's [extensions](Record::extended). A trace that keeps growing has one for
 /// each window, so they are kept apart from the records that every lookup of the trace decodes. The shard is the same.
 pub fn extension_key(trace: TraceKey) -> TraceKey {
     TraceKey(trace.0 ^ 1 << 63)

@@ -63,13 +63,16 @@ impl<'a> Table<'a> {
                 (id, IndexKind::SampledRecords, key, Record::requested(id, plan.window))
             }));
             let listed = plan.first_plan_needed..plan.window;
+            let mut wanted = Wanted::default();
             for (key, id, past, whereabouts) in
                 self.make_requested_rows(plan, traces, listed).await?
             {
                 let kind = past.class.records();
-                let record = self.renew_requested(plan, (key, id), past, whereabouts).await?;
+                let record =
+                    self.renew_requested(plan, (key, id), (past, whereabouts), &mut wanted)?;
                 records.extend(record.map(|it| (id, kind, key, it)));
             }
+            self.pull(wanted).await?;
             // The digest of the part covers the records, so their order must not depend on the memory.
             records.sort_by_key(|it| it.0);
             let mut additions = BTreeMap::<_, Additions>::new();
@@ -183,29 +186,26 @@ impl<'a> Table<'a> {
     }
 
     /// Gives a released trace with this `past` a row, which renews it and has it resent if need be. Returns the record that
-    /// frees it from the limits, unless it is free already or has nothing left to send.
-    async fn renew_requested(
+    /// frees it from the limits, unless it is free already. What is to be pulled ahead goes into `wanted`.
+    fn renew_requested(
         &mut self,
         plan: &Plan,
         (key, id): (TraceKey, TraceId),
-        past: Past,
-        whereabouts: Option<Whereabouts>,
-    ) -> Result<Option<Record>, CallError> {
+        (past, whereabouts): (Past, Option<Whereabouts>),
+        wanted: &mut Wanted,
+    ) -> Result<Option<Record>, SpillError> {
         let has_unsent_late = past.routing.has_unsent_spans() && !past.routing.is_requested;
-        let is_resent = (!past.is_exported() || has_unsent_late) && whereabouts.is_some();
-        // The unsent late spans may all have left the lookback, so only a whole trace is sure to be an output of this window.
-        let mut routing =
-            past.routing.after((is_resent && !past.is_exported()).then_some(plan.window));
-        routing.has_resent_late |=
-            is_resent && routing.unsent_late_at >= Some(table_of(plan).searches_from);
-        let is_freed = !routing.is_requested && (past.is_exported() || is_resent);
+        let is_resent = !past.is_exported() || has_unsent_late;
+        // The unsent late spans may all be gone, so only a whole trace is sure to be an output of this window.
+        let mut routing = past.routing.after((!past.is_exported()).then_some(plan.window));
+        routing.has_resent_late |= is_resent;
+        let is_freed = !routing.is_requested;
         // The release may have had blocks that are not owned yet, and no late record will bring those.
-        let mut wanted = Wanted::default();
         let ahead = whereabouts.into_iter().flat_map(|it| it.ahead);
         for block in ahead.filter(|&it| is_resent && !past.lacks(it)) {
             wanted.add(block, &self.listed[&block].entry, [key]);
         }
-        let existing = self.rows.remove(key, id).map_err(SpillError::from)?;
+        let existing = self.rows.remove(key, id)?;
         let mut kept = existing.unwrap_or_else(|| Kept::new(Row::failed_again(id, past, plan)));
         if let State::Released(released) = &mut kept.row.state {
             released.is_resent = is_resent;
@@ -213,8 +213,7 @@ impl<'a> Table<'a> {
         }
         kept.row.pulled.is_complete &= !is_resent;
         kept.touch(plan.window, &mut self.touched);
-        self.rows.insert(key, kept).map_err(SpillError::from)?;
-        self.pull(wanted).await?;
+        self.rows.insert(key, kept)?;
         let routing = Routing { is_requested: true, ..routing };
         Ok(Record::routed(id, plan.window, routing).filter(|_| is_freed))
     }

@@ -15,6 +15,7 @@ pub struct SpanReader<'a> {
     chunk: Vec<u8>,
     /// Where the next span is in `chunk`, and in the arena.
     next: (usize, u64),
+    from: u64,
 }
 
 /// A span as the arena has it.
@@ -29,12 +30,17 @@ pub struct Stored<'a> {
 
 impl<'a> SpanReader<'a> {
     pub fn new(spans: &'a Spans, kept: &'a Kept) -> Self {
-        Self { spans, kept, chain: (kept.spans, false), chunk: Vec::new(), next: (0, 0) }
+        Self { spans, kept, chain: (kept.spans, false), chunk: Vec::new(), next: (0, 0), from: 0 }
     }
 
     /// Gives only those ahead.
     pub fn ahead(spans: &'a Spans, kept: &'a Kept) -> Self {
         Self { chain: (kept.spans_ahead, true), ..Self::new(spans, kept) }
+    }
+
+    /// Leaves out the owned spans that were pushed before this `place` in the arena, or most of them.
+    pub fn since(self, place: u64) -> Self {
+        Self { from: place, ..self }
     }
 
     pub fn next(&mut self) -> Result<Option<Stored<'_>>, SpillError> {
@@ -51,6 +57,10 @@ impl<'a> SpanReader<'a> {
                 return Ok(Some(Stored { span, pushed_at, is_ahead, encoded }));
             }
             self.chunk.clear();
+            // A chain leads from the newest chunk to the oldest.
+            if !self.chain.1 && self.chain.0.end() <= self.from {
+                self.chain.0 = Extent::default();
+            }
             match self.spans.pop_chunk(&mut self.chain.0, &mut self.chunk)? {
                 Some(next) => self.next = next,
                 None if self.chain.1 => return Ok(None),

@@ -70,6 +70,17 @@ pub struct Kept {
     /// The blocks that a search has found for it, and that are not pulled yet.
     pub unpulled: Vec<BlockId>,
     pub last_survey: Option<LastSurvey>,
+    /// Set once it has been held while links are followed.
+    pub links: Option<Box<FollowedLinks>>,
+}
+
+/// How far the [links](super::links) of a pending row are followed.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FollowedLinks {
+    /// Its spans before this place in the arena were read.
+    pub read_below: u64,
+    /// The traces that were asked for.
+    pub ids: Vec<TraceId>,
 }
 
 /// How much of a row is saved, as a whole copy and its increments.
@@ -97,6 +108,7 @@ impl Kept {
             gained: None,
             unpulled: Vec::new(),
             last_survey: None,
+            links: None,
         }
     }
 
@@ -146,8 +158,10 @@ impl Sizes {
     #[inline]
     fn of(rows: &[Kept]) -> Self {
         let mut sizes = Self::default();
-        for Kept { row, saved, .. } in rows {
-            sizes.memory += OVERHEAD_BYTES + size_of::<Kept>() + row.heap_bytes();
+        for Kept { row, saved, links, .. } in rows {
+            let links_bytes =
+                links.as_ref().map_or(0, |it| size_of_val(&**it) + size_of_val(&it.ids[..]));
+            sizes.memory += OVERHEAD_BYTES + size_of::<Kept>() + row.heap_bytes() + links_bytes;
             sizes.pending += row.as_pending().map_or(0, |_| row.pulled.total_bytes());
             sizes.saved += u64::from(saved.bytes);
         }

@@ -7,32 +7,39 @@
 //! [stored](TakenSpans) before it is used, so the part does not depend on when it is made.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use etg_core::{Plan, WindowId};
+use etg_core::{Plan, Version, WindowId};
 use etg_index::{EntryHash, RecordIndex};
 use etg_rpc::protocol::CallError;
 use etg_span::otlp::Item;
-use etg_span::{TraceId, TraceKey};
+use etg_span::{Shard, TraceId, TraceKey};
 use etg_store::{PartWriter, Source, SpanCopier, Store, StoreError, Taken, TakenSpans};
 use etg_stream::{Position, StreamId};
-use etg_table::{SampledOutput, SampledOutputs, SampledSpans};
+use etg_table::{Class, TraceOutput, TraceOutputs};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::Table;
 use super::examining::Due;
 use super::rows::Kept;
 use super::spans::Span;
+use crate::Assembler;
 use crate::large_contexts::Shortener;
 use crate::sorter::SpillError;
 
 /// So many plans of earlier parts are read at once.
 const PLANS_AT_ONCE: usize = 16;
+/// The part of an unfinished window is awaited for 5 s. It is this table's own as a rule, and is being published.
+const POLLS_MAX: u32 = 100;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// A row that is to take spans.
 pub struct Taker {
     pub key: TraceKey,
+    /// The class as which it was output in those `parts`.
+    class: Class,
     /// Oldest first.
-    parts: Vec<SampledOutput>,
+    parts: Vec<TraceOutput>,
     /// What is known before those are read.
     pub taken: Taken,
 }
@@ -40,17 +47,12 @@ pub struct Taker {
 pub type Takers = BTreeMap<TraceId, Taker>;
 
 impl Taker {
-    /// One that takes from these `parts` in the window of `plan`. It can be complete only if those `are_all` its outputs.
-    pub fn new(plan: &Plan, key: TraceKey, mut parts: Vec<SampledOutput>, are_all: bool) -> Self {
-        // An unfinished window may not be published yet, so its spans cannot be had.
-        let finished = parts.partition_point(|it| it.window < plan.finished_below);
-        let has_too_many = finished > SampledOutputs::PARTS_MAX;
-        let left_out = parts.split_off(finished.min(SampledOutputs::PARTS_MAX));
-        let taken = Taken {
-            has_lost: has_too_many || left_out.iter().any(|it| it.is_lacked),
-            is_complete: are_all && left_out.is_empty() && !parts.is_empty(),
-        };
-        Self { key, parts, taken }
+    /// One that takes from these `parts`. It can be complete only if those `are_all` its outputs.
+    pub fn new(key: TraceKey, class: Class, mut parts: Vec<TraceOutput>, are_all: bool) -> Self {
+        let has_lost = parts.len() > TraceOutputs::PARTS_MAX;
+        parts.truncate(TraceOutputs::PARTS_MAX);
+        let taken = Taken { has_lost, is_complete: are_all && !has_lost && !parts.is_empty() };
+        Self { key, class, parts, taken }
     }
 }
 
@@ -86,11 +88,10 @@ struct Receiver<'d> {
     due: &'d mut Due,
     /// The spans that it had ahead before.
     ahead: BTreeSet<EntryHash>,
-    has_gained: bool,
 }
 
 impl<'a> Table<'a> {
-    /// Gives the `takers` among `batch` their spans, and sets their [`Due::sampled_spans`].
+    /// Gives the `takers` among `batch` their spans, and sets their [`Due::taken`].
     pub(super) async fn take_spans(
         &mut self,
         plan: &Plan,
@@ -102,7 +103,7 @@ impl<'a> Table<'a> {
             |&id: &_, it: &mut Taker| it.parts.is_empty() && !self.takings.is_stored(id);
         for (id, Taker { taken, .. }) in takers.extract_if(.., needs_no_list) {
             let place = batch.binary_search_by_key(&id, |it| it.id).expect("it is in the batch");
-            batch[place].sampled_spans = sampled_spans(taken, false);
+            batch[place].taken = taken;
         }
         let (mut lists, mut used) = (std::mem::take(&mut self.takings.lists), 0);
         while !takers.is_empty() {
@@ -140,6 +141,8 @@ impl<'a> Table<'a> {
         }
         let mut traces = BTreeMap::from_iter(takers.iter().map(|(&id, it)| (id, it.taken)));
         let sources = self.sources(takers, &mut traces).await?;
+        let unfinished = sources.iter().filter(|it| it.part.0 >= plan.finished_below);
+        self.await_parts(unfinished.map(|it| it.part).collect()).await?;
         let (from, memory_bytes) =
             ((store, assembler.manifest.input), assembler.limits.replies_bytes);
         let copier = SpanCopier::new(from, (to.clone(), part), traces.into_iter(), memory_bytes);
@@ -158,11 +161,11 @@ impl<'a> Table<'a> {
         let mut by_window = BTreeMap::<_, Vec<_>>::new();
         for (&id, taker) in takers {
             for part in &taker.parts {
-                by_window.entry(part.window).or_default().push((id, part.is_lacked));
+                by_window.entry(part.window).or_default().push((id, taker.class, part.is_lacked));
             }
         }
         let plans = &self.assembler.plans;
-        let with_plan = |(window, wanted): (WindowId, Vec<(TraceId, bool)>)| async move {
+        let with_plan = |(window, wanted): (WindowId, Vec<(TraceId, Class, bool)>)| async move {
             match plans.outline(window).await {
                 Err(StoreError::Expired { .. } | StoreError::Damaged { .. }) => Ok((None, wanted)),
                 listing => listing.map(|it| (Some(it.plan.clone()), wanted)),
@@ -171,19 +174,38 @@ impl<'a> Table<'a> {
         let mut windows = stream::iter(by_window).map(with_plan).buffered(PLANS_AT_ONCE).boxed();
         let mut sources = Vec::<Source>::new();
         while let Some((plan, wanted)) = windows.try_next().await? {
-            let mut by_shard = BTreeMap::new();
-            for (id, is_lacked) in wanted {
+            let first = sources.len();
+            for (id, class, is_lacked) in wanted {
+                let taken = traces.get_mut(&id).expect("it is a taker");
                 let part_in = |it: &Plan| Some((it.window, it.shard_of_trace(id, self.secret)?));
-                if let Some(part) = plan.as_deref().and_then(part_in) {
-                    let source = by_shard.entry(part.1.index()).or_insert((part, BTreeMap::new()));
-                    source.1.insert(id, is_lacked);
-                } else if let Some(taken) = traces.get_mut(&id) {
+                let Some((plan, part)) = plan.as_deref().and_then(|it| Some((it, part_in(it)?)))
+                else {
                     *taken = Taken { has_lost: taken.has_lost || is_lacked, is_complete: false };
+                    continue;
+                };
+                // Nothing says which later parts of an earlier version have late records of it.
+                taken.has_lost |= class == Class::Error && plan.version < Version::V16;
+                match sources[first..].iter_mut().find(|it| (it.part, it.class) == (part, class)) {
+                    Some(source) => _ = source.traces.insert(id, is_lacked),
+                    None => sources.push(Source { part, class, traces: [(id, is_lacked)].into() }),
                 }
             }
-            sources.extend(by_shard.into_values());
         }
         Ok(sources)
+    }
+
+    /// Waits for a short time until these `parts` of unfinished windows are published. Those of one shard are so in order.
+    async fn await_parts(&self, parts: Vec<(WindowId, Shard)>) -> Result<(), StoreError> {
+        let Assembler { store, watchdog, .. } = self.assembler;
+        let newest = BTreeMap::from_iter(parts.into_iter().map(|it| (it.1.index(), it)));
+        let mut polls = 0;
+        for (window, shard) in newest.into_values() {
+            while polls < POLLS_MAX && !watchdog.during(store.has_part(window, shard)).await? {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                polls += 1;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the rows that a `list` has `served` their spans.
@@ -197,17 +219,16 @@ impl<'a> Table<'a> {
         for due in served {
             let ahead = self.rows.with(due.key, due.id, |it| it.row.hashes_ahead());
             let ahead = ahead.map_err(SpillError::from)?.expect("it was touched");
-            receivers.insert(due.id, Receiver { due, ahead, has_gained: false });
+            receivers.insert(due.id, Receiver { due, ahead });
         }
         let mut reader = list.read(self.assembler.limits.replies_bytes);
         while let Some(framed) = self.assembler.watchdog.during(reader.next()).await? {
             self.add_piece(plan, &framed, &mut receivers).map_err(SpillError::from)?;
             tokio::task::yield_now().await;
         }
-        for (id, Receiver { due, has_gained, .. }) in receivers {
+        for (id, Receiver { due, .. }) in receivers {
             let Taken { has_lost, is_complete } = list.traces[&id];
-            let taken = Taken { has_lost: has_lost || !reader.has_all, is_complete };
-            due.sampled_spans = sampled_spans(taken, has_gained);
+            due.taken = Taken { has_lost: has_lost || !reader.has_all, is_complete };
         }
         Ok(())
     }
@@ -230,23 +251,14 @@ impl<'a> Table<'a> {
             // A part does not record where a span stood in the streams. It stood before all that were pulled.
             let span = Span::new(hash, (StreamId(0), Position(0)), context, item.span);
             let ids = self.spans.intern(span.context)?;
-            let Receiver { due, ahead, has_gained } = receiver;
+            let Receiver { due: Due { key, id, has_gained, taken_spans, .. }, ahead } = receiver;
             let push = |it: &mut Kept| {
                 *has_gained |= !it.row.pulled.may_have(hash) && !ahead.contains(&hash);
                 self.spans.push(&mut it.spans_ahead, span, ids)
             };
-            self.rows.with(due.key, due.id, push)?.transpose()?;
-            due.taken_spans += 1;
+            self.rows.with(*key, *id, push)?.transpose()?;
+            *taken_spans += 1;
         }
         Ok(())
-    }
-}
-
-/// What a row knows that has `taken` spans, and `has_gained` any by that or not.
-fn sampled_spans(Taken { has_lost, is_complete }: Taken, has_gained: bool) -> SampledSpans {
-    match (has_lost, is_complete) {
-        (false, true) => SampledSpans::Complete,
-        (false, false) if !has_gained => SampledSpans::Settled,
-        _ => SampledSpans::Unproven,
     }
 }

@@ -21,6 +21,8 @@ struct Evidence<'a> {
     traces: &'a [Vec<SdkSpan>],
     /// Each trace that is to be kept, and from when. A link asks for that once its error trace is read.
     requests: Vec<(Duration, usize)>,
+    /// The traces to which an error trace links, and when both that link and an error were due. From then on they may be kept.
+    linked: Vec<(Duration, usize)>,
     /// The spans that have entered, by the places of their traces and of themselves.
     entered: BTreeSet<(usize, usize)>,
     offered: BTreeMap<usize, Vec<&'a Offered>>,
@@ -42,6 +44,18 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
                 .extend(links.filter(|link| link.0 != it.trace).map(|link| (it.read_at, link.0)));
         }
     }
+    let due = |span: &SdkSpan| span.due.into_iter().chain(span.entered()).min();
+    let mut linked = Vec::new();
+    for it in record.offered.iter().filter(|it| it.section == Section::Traces) {
+        let spans = it.spans.iter().map(|&span| &sdk.traces[it.trace][span]);
+        let failed_at = spans.clone().filter(|it| it.is_error).filter_map(due).min();
+        let link = |span: &SdkSpan| Some((due(span).max(failed_at)?, span.link?.0));
+        linked.extend(
+            spans
+                .filter_map(link)
+                .filter(|link| scenario.layout.follows_links && link.1 != it.trace),
+        );
+    }
     let sent = traffic(scenario, record);
     let entered = sent.traces().into_values().flatten();
     let bounds = sdk.changes.iter().map(|it| it.bounds).chain([scenario.world.bounds]);
@@ -50,6 +64,7 @@ pub fn check(scenario: &Scenario, record: &Record) -> Result<(), Violation> {
         record,
         traces: &sdk.traces,
         requests,
+        linked,
         entered: entered.map(|it| (it.trace_id as usize - 1, it.span_id as usize - 1)).collect(),
         offered,
         lookback: Duration::from_millis(
@@ -108,8 +123,8 @@ fn only_what_was_asked_for_is_kept(evidence: &Evidence) -> Result<(), String> {
     evidence.record.offered.iter().try_for_each(|it| {
         let is_resent = it.section.is_resent();
         let needs_request = is_resent || it.section.is_sampled() && !has_policies;
-        let is_asked_for =
-            evidence.requests.iter().any(|&(at, trace)| trace == it.trace && at <= it.read_at);
+        let mut asked = evidence.requests.iter().chain(&evidence.linked);
+        let is_asked_for = asked.any(|&(at, trace)| trace == it.trace && at <= it.read_at);
         ensure(!needs_request || is_asked_for || evidence.scenario.loses_records(), || {
             format!("{it:?}")
         })
@@ -135,19 +150,16 @@ fn a_kept_trace_comes_once(evidence: &Evidence) -> Result<(), String> {
     Ok(())
 }
 
-/// That also goes for the spans which were exported with a sampled trace before it failed. But if the limit has left out a late record
-/// of that, the error trace has all spans sent again.
+/// That also goes for the spans which were exported with a sampled trace before it failed.
 fn a_resent_trace_repeats_no_span(evidence: &Evidence) -> Result<(), String> {
-    let (mut sent, mut cut_short) = (BTreeSet::new(), BTreeSet::new());
+    let mut sent = BTreeSet::new();
     let is_known = evidence.is_intact() && !evidence.may_forget();
     let offers = evidence.record.offers.iter().flatten();
     for offer in offers.filter(|it| is_known && it.section != Section::Arriving) {
         if !matches!(offer.notes.export, Export::Sent(_)) {
-            cut_short.extend((offer.section == Section::SampledLate).then_some(offer.id));
             continue;
         }
-        let may_repeat = !offer.section.is_resent()
-            || !offer.section.is_sampled() && cut_short.contains(&offer.id);
+        let may_repeat = !offer.section.is_resent();
         for span in &offer.spans {
             let is_new = sent.insert((offer.id, span.hash));
             let is_right = if span.was_sampled { !is_new } else { is_new };

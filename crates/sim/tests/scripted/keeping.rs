@@ -1,13 +1,18 @@
 //! Keeping traces on request, with a reach of 5 s, a hold of 30 s and a lookback of 60 s.
 
+use std::collections::BTreeSet;
+
 use etg_core::Export;
 use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, seconds, stored_policies};
 use etg_store::Section::{self, *};
 
 use crate::sampled::{at, with_all_restarted};
+use crate::taking::assert_no_request_for_each_trace;
 
 const KEEP_ALL: &str = "{name: all, type: always_sample}";
 const DROP_ALL: &str = "{name: no, type: drop, drop: {drop_sub_policy: [{type: always_sample}]}}";
+const DROP_ERRORS: &str = "{name: no, type: drop, drop: {drop_sub_policy: \
+    [{type: status_code, status_code: {status_codes: [ERROR]}}]}}";
 
 fn keeping() -> Script {
     let script = Script::files(2).format("otlp-proto".parse().unwrap());
@@ -170,7 +175,7 @@ fn no_policy_drops_a_kept_trace_even_if_it_fails_later() {
     }
 }
 
-/// The second has a mark, and the third has lost its start by the time of the request.
+/// The second has a mark, and the start of the third has left the lookback by the time of the request.
 #[test]
 fn an_error_trace_that_exporters_have_left_out_is_resent_once_with_its_late_spans() {
     for restart in [80.1, 80.6, 85.0, 99.0] {
@@ -187,7 +192,7 @@ fn an_error_trace_that_exporters_have_left_out_is_resent_once_with_its_late_span
             ((0, Resent, 2), ""),
             ((0, Late, 1), ""),
             ((1, Resent, 1), "hold_expired"),
-            ((2, Resent, 1), "began_before_lookback"),
+            ((2, Resent, 2), ""),
         ];
         assert_eq!(all, expected.map(|it| (it.0, it.1.to_owned())), "{restart}");
         assert_eq!((record.counts.traces, record.counts.late_spans), (3, 2), "{restart}");
@@ -205,8 +210,6 @@ fn new_spans(record: &Record, trace: u128) -> Vec<(Section, usize)> {
 /// It is exported as a sampled trace with a late record, fails, is dropped, and gets a further late span.
 #[test]
 fn a_resent_error_trace_leaves_out_what_its_sampled_trace_has_had() {
-    const DROP_ERRORS: &str = "{name: no, type: drop, drop: {drop_sub_policy: \
-        [{type: status_code, status_code: {status_codes: [ERROR]}}]}}";
     let policies = stored_policies(&[KEEP_ALL, DROP_ERRORS]);
     let later = [at(12.0), at(24.0).failed(), at(36.0)].map(|it| it.child_of(0));
     let script = keeping().layout(|it| it.analysis.policies = Some(policies));
@@ -249,6 +252,117 @@ fn late_records_that_the_limit_has_left_out_are_resent_once() {
                 "{restart}: {sent:?}"
             );
         }
+    }
+}
+
+/// Keeps all traces under a limit on exports that large late records use up, with other traces that move the lookback on.
+fn limited(traces: &[&[SdkSpan]]) -> Script {
+    let script = with_policy(KEEP_ALL).layout(|it| it.analysis.export_limit = Some(10));
+    let script = traces
+        .iter()
+        .fold(script.lookback_seconds(20.0).hold_seconds(8.0), |it, spans| it.sdk_trace(spans));
+    (0..20).fold(script, |it, time| it.sdk_trace(&[at(f64::from(5 * time))]))
+}
+
+/// This `root`, and three late records of so many spans each.
+fn with_late_records(root: SdkSpan, spans: usize) -> Vec<SdkSpan> {
+    let late = [10.0, 14.0, 18.0].map(|time| vec![at(time).child_of(0); spans]);
+    [vec![root], late.concat()].concat()
+}
+
+/// Fails unless an exporter of both classes sends so many `spans` of the `trace`, each once, and not all by its first outputs.
+#[track_caller]
+fn assert_sent_once(record: &Record, trace: u128, spans: usize) {
+    let offers = || record.offers.iter().flatten().filter(|it| it.id.value() == trace + 1);
+    assert!(offers().any(|it| !matches!(it.notes.export, Export::Sent(_))), "nothing was left out");
+    let sent =
+        offers().filter(|it| it.section != Arriving && matches!(it.notes.export, Export::Sent(_)));
+    let sent = Vec::from_iter(sent.flat_map(|it| &it.spans).filter(|it| !it.was_sampled));
+    let distinct = BTreeSet::from_iter(sent.iter().map(|it| it.hash));
+    assert_eq!((sent.len(), distinct.len()), (spans, spans), "{:?}", new_spans(record, trace));
+}
+
+#[test]
+fn late_records_that_have_left_the_lookback_are_resent_from_the_store() {
+    let [failing, healthy] = [at(1.0).failed(), at(1.0)].map(|it| with_late_records(it, 4_000));
+    let script = limited(&[&failing, &healthy]).keep(70.0, [0, 1]).true_clocks();
+    for restart in [50.0, 70.6] {
+        // The checkers know no limit that leaves late records out.
+        let record = etg_sim::run(&with_all_restarted(script.clone(), restart).scenario());
+        (0..2).for_each(|trace| assert_sent_once(&record, trace, 12_001));
+        assert!(marks(&record).iter().all(String::is_empty), "{restart}");
+    }
+}
+
+/// The larger trace takes more spans than a row remembers. The request for an unknown trace only has the run record what exporters get.
+#[test]
+fn a_failure_after_the_lookback_sends_just_what_the_limit_has_left_out() {
+    for spans in [4_000, 11_000] {
+        let trace =
+            [with_late_records(at(1.0), spans), vec![at(70.0).child_of(0).failed()]].concat();
+        let record = etg_sim::run(&limited(&[&trace]).keep(1.0, [999]).true_clocks().scenario());
+        assert_sent_once(&record, 0, trace.len());
+    }
+}
+
+/// Error traces use the limit up while the job is output. It is kept once its first span has left the lookback, and then fails.
+#[test]
+fn a_kept_trace_that_fails_has_had_all_its_spans_exported() {
+    let job = [at(10.0), at(28.0).child_of(0), at(55.0).child_of(0).failed()];
+    let flood = (0..600).map(|it| vec![at(1.0 + f64::from(it / 40)).failed()]);
+    let script = flood.fold(limited(&[&job]), |script, it| script.sdk_trace(&it));
+    assert_sent_once(&etg_sim::run(&script.keep(42.0, [0]).true_clocks().scenario()), 0, 3);
+}
+
+/// The traces take 80% of the limit, and each fails later with one more span.
+#[test]
+fn a_sampled_trace_that_fails_is_charged_only_for_its_new_spans() {
+    let script = with_policy(KEEP_ALL).layout(|it| it.analysis.export_limit = Some(50));
+    let script = (0..200).map(|it| 1.0 + f64::from(it) / 2.0).fold(script, |script, time| {
+        let failure = at(time + 12.0).child_of(0).failed();
+        script.sdk_trace(&[vec![at(time)], vec![at(time).child_of(0); 18], vec![failure]].concat())
+    });
+    let counts = script.true_clocks().check().counts;
+    assert_eq!(
+        (counts.sampled_traces, counts.sampled_over_limit, counts.traces_over_limit),
+        (200, 0, 0)
+    );
+}
+
+/// They were exported as sampled traces, so each span must be looked up. Their starts have left the lookback.
+#[test]
+fn resent_traces_cost_no_request_each() {
+    let script = |traces| {
+        let policies = stored_policies(&[KEEP_ALL, DROP_ERRORS]);
+        let script = keeping().layout(|it| it.analysis.policies = Some(policies));
+        let script = (0..traces)
+            .fold(script, |it, _| it.sdk_trace(&[at(1.0), at(20.0).child_of(0).failed()]));
+        let script = (0..20).fold(script, |it, time| it.sdk_trace(&[at(f64::from(5 * time))]));
+        script.keep(70.0, 0..traces as usize)
+    };
+    let record = assert_no_request_for_each_trace(script);
+    assert_eq!(new_spans(&record, 399), [(Sampled, 1), (Resent, 1)]);
+}
+
+/// The first consumer awaits its parent. The second goes on working, and links to a further trace meanwhile.
+#[test]
+fn the_links_of_a_held_trace_are_followed_before_those_traces_leave_the_lookback() {
+    let message = |time| SdkSpan::new(Role::Message).enters(0, time);
+    let consumer = |time, trace| SdkSpan::new(Role::Consumer).enters(1, time).linked_to(trace, 0);
+    let work = (0..18).map(|it| at(48.0 + 3.0 * f64::from(it)).child_of(0));
+    let working = [consumer(45.0, 1).failed(), consumer(60.0, 2).child_of(0)];
+    for restart in [50.3, 55.0, 150.0] {
+        let script = keeping()
+            .layout(|it| it.follows_links = true)
+            .sdk_trace(&[message(1.0)])
+            .sdk_trace(&[message(1.0)])
+            .sdk_trace(&[message(20.0)])
+            .sdk_trace(&[SdkSpan::new(Role::Server), consumer(45.0, 0).child_of(0).failed()])
+            .sdk_trace(&Vec::from_iter(working.clone().into_iter().chain(work.clone())));
+        let script = (0..130).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+        let mut sent = sent(&with_all_restarted(script.true_clocks(), restart).check());
+        sent.sort_by_key(|it| it.0);
+        assert_eq!(sent[..3], [0, 1, 2].map(|it| (it, Sampled, 1)), "{restart}");
     }
 }
 

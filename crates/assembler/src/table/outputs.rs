@@ -1,7 +1,8 @@
-//! Finds out which traces of a batch were output as sampled traces, and which parts have spans that their rows lack.
+//! Finds out which traces of a batch have an earlier output, and which parts have spans of it that their rows lack.
 //!
-//! Nothing in a row need show that it lacks such spans: the trace may have several roots, or parents that nothing awaits. So every
-//! error row is looked up, all of a batch at once. Those that are about to be released then [take](super::taking) the spans.
+//! Nothing in an error row need show that it lacks spans of a sampled output: the trace may have several roots, or parents that
+//! nothing awaits. So every error row is looked up, all of a batch at once. Those that are about to be released then
+//! [take](super::taking) the spans, and so do the rows that are [resent](super::resending).
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -10,20 +11,29 @@ use etg_core::{Doubt, Plan, Version, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_store::Taken;
-use etg_table::{Class, IndexKind, Posting, Record, SampledOutputs, extension_key};
+use etg_table::{Class, IndexKind, Posting, Record, State, TraceOutputs, extension_key};
 
 use super::examining::{Due, Examiner};
+use super::resending::has_left_lookback;
 use super::rows::Kept;
 use super::search::{for_each_posting, lacks};
 use super::taking::{Taker, Takers};
 use super::{Table, table_of};
 use crate::sorter::SpillError;
 
-type Outputs = BTreeMap<TraceId, SampledOutputs>;
+type Outputs = BTreeMap<TraceId, TraceOutputs>;
+
+/// The class of the earlier output that matters to the row of `due`, if it can have any.
+fn class_of_output(due: &Due) -> Option<Class> {
+    match due.is_pending {
+        true => (due.class == Class::Error || due.was_sampled).then_some(Class::Sampled),
+        false => due.is_resent().then_some(due.class),
+    }
+}
 
 impl<'a> Table<'a> {
-    /// Tells the pending rows of `batch` of their sampled output, and gives those that are released the spans of it that they lack.
-    pub(super) async fn find_sampled_spans(
+    /// Tells the pending rows of `batch` of their sampled output, and gives the rows that are written the earlier spans that they lack.
+    pub(super) async fn find_earlier_outputs(
         &mut self,
         plan: &Plan,
         mut batch: &mut [Due],
@@ -33,7 +43,7 @@ impl<'a> Table<'a> {
         let mut length = batch.len();
         while !batch.is_empty() {
             length = length.min(batch.len());
-            let Some(outputs) = self.sampled_outputs(plan, &batch[..length]).await? else {
+            let Some(outputs) = self.outputs(plan, &batch[..length]).await? else {
                 length /= 2;
                 continue;
             };
@@ -52,6 +62,9 @@ impl<'a> Table<'a> {
                     takers.extend(taker.map(|it| (due.id, it)));
                 }
             }
+            for due in rows.iter().filter(|it| it.is_resent()) {
+                takers.extend(self.resent_taker(plan, due, &outputs)?.map(|it| (due.id, it)));
+            }
             self.doubt_completeness(plan, &outputs, &mut takers).await?;
             drop(outputs);
             self.take_spans(plan, rows, takers, examiner.part).await?;
@@ -59,36 +72,61 @@ impl<'a> Table<'a> {
         Ok(())
     }
 
-    /// What the records say of the sampled output of those rows of `batch` that may have any. Returns `None` if the rows are several,
+    /// What the records say of the [earlier output](class_of_output) of the rows of `batch`. Returns `None` if the rows are several,
     /// and that does not fit the memory.
-    async fn sampled_outputs(
+    async fn outputs(&mut self, plan: &Plan, batch: &[Due]) -> Result<Option<Outputs>, CallError> {
+        let (mut outputs, mut bytes) = (Outputs::new(), 0);
+        for (class, from) in
+            [(Class::Sampled, plan.sampled_records_from()), (Class::Error, plan.records_from())]
+        {
+            let wanted =
+                Vec::from_iter(batch.iter().filter(|it| class_of_output(it) == Some(class)));
+            let mut keys =
+                Vec::from_iter(wanted.iter().flat_map(|it| [it.key, extension_key(it.key)]));
+            keys.sort_unstable();
+            keys.dedup();
+            let take = |_, value: &[u8], windows: &Range<WindowId>| {
+                for record in IndexKind::decode::<Record>(value) {
+                    let record = record?;
+                    if wanted.binary_search_by_key(&record.id(), |it| it.id).is_ok() {
+                        outputs.entry(record.id()).or_default().add(record, windows);
+                    }
+                }
+                // A record takes up to twice as much memory as it takes in a file.
+                bytes += 2 * value.len();
+                let all_bytes = bytes + outputs.len() * size_of::<TraceOutputs>();
+                Ok(match batch.len() > 1 && all_bytes > self.assembler.limits.set_bytes {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                })
+            };
+            let index = (class.records(), from..plan.window);
+            if !keys.is_empty()
+                && self.indexes.find(self.assembler, index, &keys, take).await?.is_break()
+            {
+                return Ok(None);
+            }
+        }
+        Ok(Some(outputs))
+    }
+
+    /// What the resent row of `due` is to take, unless the lookback has all that exporters lack.
+    fn resent_taker(
         &mut self,
         plan: &Plan,
-        batch: &[Due],
-    ) -> Result<Option<Outputs>, CallError> {
-        let may_have_any =
-            |it: &&Due| it.is_pending && (it.class == Class::Error || it.was_sampled);
-        let keys = batch.iter().filter(may_have_any).flat_map(|it| [it.key, extension_key(it.key)]);
-        let mut keys = Vec::from_iter(keys);
-        keys.sort_unstable();
-        keys.dedup();
-        let (mut outputs, mut bytes) = (Outputs::new(), 0);
-        let take = |_, value: &[u8], windows: &Range<WindowId>| {
-            for record in IndexKind::decode::<Record>(value) {
-                let record = record?;
-                outputs.entry(record.id()).or_default().add(record, windows);
-            }
-            // A record takes up to twice as much memory as it takes in a file.
-            bytes += 2 * value.len();
-            let all_bytes = bytes + outputs.len() * size_of::<SampledOutputs>();
-            Ok(match batch.len() > 1 && all_bytes > self.assembler.limits.set_bytes {
-                true => ControlFlow::Break(()),
-                false => ControlFlow::Continue(()),
-            })
+        due: &Due,
+        outputs: &Outputs,
+    ) -> Result<Option<Taker>, SpillError> {
+        let taker = |Kept { row, .. }: &mut Kept| {
+            let State::Released(released) = &row.state else { return None };
+            let past = Some(&released.past).filter(|it| has_left_lookback(it, table_of(plan)))?;
+            let unsent = |it: &TraceOutputs| it.unsent(|it| row.pulled.has(it), past.is_exported());
+            let (parts, is_cut_short) = outputs.get(&due.id).map_or((Vec::new(), true), unsent);
+            let mut taker = Taker::new(due.key, due.class, parts, false);
+            taker.taken.has_lost |= is_cut_short;
+            Some(taker)
         };
-        let index = (IndexKind::SampledRecords, plan.sampled_records_from()..plan.window);
-        let flow = self.indexes.find(self.assembler, index, &keys, take).await?;
-        Ok(flow.is_continue().then_some(outputs))
+        Ok(self.rows.with(due.key, due.id, taker)?.flatten())
     }
 
     /// What the error row of `due` is to take from its sampled `outputs`, unless that is nothing or the row stays.
@@ -96,7 +134,7 @@ impl<'a> Table<'a> {
         &mut self,
         plan: &Plan,
         &due @ Due { key, id, .. }: &Due,
-        outputs: Option<&SampledOutputs>,
+        outputs: Option<&TraceOutputs>,
         examiner: &mut Examiner<'_, 'a>,
     ) -> Result<Option<Taker>, CallError> {
         let kept = self.rows.remove(key, id).map_err(SpillError::from)?.expect("it was touched");
@@ -117,10 +155,10 @@ impl<'a> Table<'a> {
                 examiner.foresee_release(&self.spans, &origin, (due, &kept)).await?;
             // Earlier versions have overlooked most traces that seemed whole, and a repair must not change those.
             let was_overlooked = |seems_partial: bool| {
-                self.takings.is_of_repair() && plan.version <= Version::V15 && !seems_partial
+                self.takings.is_of_repair() && plan.version < Version::V16 && !seems_partial
             };
             let parts = seems_partial.filter(|&it| is_stored || !was_overlooked(it)).map(to_read);
-            taker = parts.map(|parts| Taker::new(plan, key, parts, reads_all));
+            taker = parts.map(|parts| Taker::new(key, Class::Sampled, parts, reads_all));
         }
         self.rows.insert(key, kept).map_err(SpillError::from)?;
         self.yield_if_busy().await;

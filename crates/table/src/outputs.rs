@@ -1,7 +1,8 @@
-//! Which earlier parts have spans of an error trace, because it was output as a sampled trace before it failed.
+//! Which earlier parts have spans of a trace that its row lacks.
 //!
 //! A job can run for longer than the lookback. If a policy has kept it, the store has its first spans, although the streams no
-//! longer do. So the error trace takes those spans from the parts that have the sampled trace and its late records.
+//! longer do. So if it fails, the error trace takes those spans from the parts that have the sampled trace and its late records.
+//! A trace that exporters have left out, and that is kept on request, takes its spans from the store in the same way.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,26 +13,28 @@ use etg_index::EntryHash;
 use crate::records::{BlockId, Past, Record};
 use crate::routing::Routing;
 
-/// What the records of one sampled trace say about its output.
+/// What the records of one trace and class say about its output.
 #[derive(Debug, Default)]
-pub struct SampledOutputs {
+pub struct TraceOutputs {
     past: Past,
     has_release: bool,
+    /// The first window whose late record the limit on exports has left out.
+    first_unsent_in: Option<WindowId>,
     /// By window, the spans that were output. A list is empty if they were too many to record.
     spans: BTreeMap<WindowId, Vec<EntryHash>>,
 }
 
-/// A part that is worth reading for an error trace.
+/// A part that is worth reading for a row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SampledOutput {
+pub struct TraceOutput {
     /// The part's window.
     pub window: WindowId,
-    /// The error trace is known to lack a span of it. Otherwise it only may.
+    /// The row is known to lack a span of it. Otherwise it only may.
     pub is_lacked: bool,
 }
 
-impl SampledOutputs {
-    /// An error trace takes spans from at most so many parts, the oldest first. All other traces of its window wait for that.
+impl TraceOutputs {
+    /// A row takes spans from at most so many parts, the oldest first. All other traces of its window wait for that.
     pub const PARTS_MAX: usize = 4_096;
 
     /// Takes in a record or an [extension](Record::extended) of the trace, if it is of one of `windows`.
@@ -44,10 +47,13 @@ impl SampledOutputs {
                 self.spans.pop_last();
             }
         }
+        if record.tells_of_unsent_late() && windows.contains(&record.window()) {
+            self.first_unsent_in = self.first_unsent_in.into_iter().chain([record.window()]).min();
+        }
         self.past.add(record, windows);
     }
 
-    /// Whether the trace was output as a sampled trace.
+    /// Whether the trace was output.
     pub fn is_released(&self) -> bool {
         self.past.active_in.is_some()
     }
@@ -80,15 +86,33 @@ impl SampledOutputs {
         has: impl Fn(EntryHash) -> Option<bool>,
         listed_from: WindowId,
         seems_partial: bool,
-    ) -> Vec<SampledOutput> {
+    ) -> Vec<TraceOutput> {
         let output = |(&window, hashes): (&WindowId, &Vec<EntryHash>)| {
             let is_unsettled = hashes.is_empty() || hashes.iter().any(|&it| has(it).is_none());
             let is_lacked = hashes.iter().any(|&it| has(it) == Some(false))
                 || is_unsettled && window < listed_from;
             (is_lacked || is_unsettled && seems_partial)
-                .then_some(SampledOutput { window, is_lacked })
+                .then_some(TraceOutput { window, is_lacked })
         };
         self.spans.iter().filter_map(output).collect()
+    }
+
+    /// The parts, oldest first, that may have spans which neither exporters nor a row have that `has` a span or not. The trace
+    /// itself [`is_exported`](Past::is_exported) or not. Also returns whether there may be more, whose records have expired.
+    pub fn unsent(
+        &self,
+        has: impl Fn(EntryHash) -> bool,
+        is_exported: bool,
+    ) -> (Vec<TraceOutput>, bool) {
+        let first = self.first_unsent_in.filter(|_| is_exported);
+        let may_lack =
+            |hashes: &[EntryHash]| hashes.is_empty() || !hashes.iter().all(|&it| has(it));
+        let lacked = self.spans.range(first.unwrap_or_default()..).filter(|it| may_lack(it.1));
+        // Version 15 has recorded no other late record of an error trace.
+        let unlisted = first.filter(|it| !self.spans.contains_key(it));
+        let windows = unlisted.into_iter().chain(lacked.map(|it| *it.0));
+        let is_cut_short = !self.has_release || self.spans.len() > Self::PARTS_MAX;
+        (windows.map(|window| TraceOutput { window, is_lacked: true }).collect(), is_cut_short)
     }
 }
 
@@ -128,7 +152,7 @@ mod tests {
 
     #[test]
     fn a_part_is_read_if_it_has_a_lacking_span_or_may_have_one_of_a_trace_that_seems_partial() {
-        let (id, mut outputs) = (TraceId::new(1, 32), SampledOutputs::default());
+        let (id, mut outputs) = (TraceId::new(1, 32), TraceOutputs::default());
         let many = Vec::from_iter((0..=Record::HASHES_MAX as u64).map(EntryHash));
         for record in [
             Record::released(id, WindowId(1), &[EntryHash(1), EntryHash(2)]),
