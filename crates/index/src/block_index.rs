@@ -20,6 +20,17 @@ use crate::Filter;
 /// Malformed or ambiguous lines beyond this many in a block are counted, but not kept for a report.
 const MALFORMED_KEPT_MAX: usize = 32;
 
+/// Which lines of JSON are read. Each takes in the ones before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Leniency {
+    /// Plain requests, as in stores of version 10.
+    Verbatim,
+    /// The [other forms](etg_span::otlp::as_request) of a request, as up to version 15.
+    AnyForm,
+    /// [Lines](etg_span::otlp::SharedLine) that have more than a record.
+    SharedLines,
+}
+
 /// The index of one block, built by feeding it the block's bytes in pieces of any size.
 ///
 /// Lines, records and entries are numbered from the block's start, and so are bytes.
@@ -29,8 +40,7 @@ const MALFORMED_KEPT_MAX: usize = 32;
 pub struct BlockIndex {
     pub(super) format: Format,
     pub(super) secret: Secret,
-    /// See [`Self::read_verbatim`].
-    pub(super) is_verbatim: bool,
+    pub(super) leniency: Leniency,
     /// How the next byte that is fed is to be read.
     pub(super) framing: Framing,
     /// See [`Self::reopens_as`].
@@ -90,7 +100,7 @@ impl BlockIndex {
         Self {
             format,
             secret,
-            is_verbatim: false,
+            leniency: Leniency::SharedLines,
             framing,
             reopens_as: None,
             counts,
@@ -120,15 +130,14 @@ impl BlockIndex {
         self.error_bytes_max = bytes_max;
     }
 
-    /// Takes every JSON record for a plain request, without [`otlp::as_request`](etg_span::otlp::as_request). The blocks in
-    /// stores of version 10 were indexed like that, and have another digest if one of their records has another form.
-    pub fn read_verbatim(&mut self) {
-        self.is_verbatim = true;
+    /// Reads JSON as an earlier release has. A block of that release has another digest if it has a line that only later ones can read.
+    pub fn set_leniency(&mut self, leniency: Leniency) {
+        self.leniency = leniency;
     }
 
     /// The request that the index takes `record` to stand for.
     pub fn request_in<'a>(&self, record: &'a [u8]) -> Cow<'a, [u8]> {
-        let may_differ = self.format == Format::OtlpJson && !self.is_verbatim;
+        let may_differ = self.format == Format::OtlpJson && self.leniency != Leniency::Verbatim;
         if may_differ { etg_span::otlp::as_request(record) } else { record.into() }
     }
 

@@ -31,6 +31,7 @@ mod records;
 mod size_check;
 
 pub use block_index::BlockIndex;
+pub use block_index::Leniency;
 pub use by_shard::ShardOf;
 pub use context::resource_id;
 pub use entry::{Entry, EntryHash, EntryKind};

@@ -78,8 +78,10 @@ impl BlockIndex {
             }
             Err(defect) => {
                 defect.inspect(|&defect| self.record_malformed(defect));
-                let is_glued =
-                    defect == Some(Malformed::StartTime) && Span::is_torn_before_another(line);
+                // A loss of power may leave zeros in place of the last lines.
+                let is_glued = defect == Some(Malformed::StartTime)
+                    && Span::is_torn_before_another(line)
+                    || line.first() == Some(&0) && line.contains(&b'|');
                 self.counts.glued_lines += u64::from(is_glued);
                 if self.folds.is_folding() {
                     return self.fold(1, stream_bytes);

@@ -1,10 +1,10 @@
 //! Indexing a stream of OTLP records, where a position holds any number of spans.
 
-use etg_span::otlp::RECORD_BYTES_MAX;
+use etg_span::otlp::{RECORD_BYTES_MAX, SharedLine};
 use etg_span::{Format, Malformed, Rules, TraceId};
 use etg_stream::Framing;
 
-use super::block_index::{BlockIndex, RecordSummary};
+use super::block_index::{BlockIndex, Leniency, RecordSummary};
 use super::entry::EntryKind;
 use super::record_index::RecordIndex;
 
@@ -88,16 +88,33 @@ impl BlockIndex {
         stream_bytes: usize,
         rules: &Rules,
     ) {
-        let index =
-            |record| RecordIndex::of(self.format, &self.request_in(record), rules, self.secret);
-        match record.and_then(index) {
-            Ok(index) => self.push_indexed(index, stream_bytes),
+        let index = |request: &[u8]| RecordIndex::of(self.format, request, rules, self.secret);
+        let index_line = |line| match index(&self.request_in(line)) {
+            Err(Malformed::Record) if let Some(shared) = self.shared_line(line) => {
+                Ok((index(&shared.request)?, shared.has_remains))
+            }
+            indexed => Ok((indexed?, false)),
+        };
+        match record.and_then(index_line) {
+            Ok((index, has_remains)) => {
+                if has_remains {
+                    self.record_malformed(Malformed::Record);
+                    self.counts.skipped_records += 1;
+                }
+                self.push_indexed(index, stream_bytes);
+            }
             Err(defect) => {
                 self.record_malformed(defect);
                 self.counts.skipped_records += u64::from(!record.is_ok_and(is_unrelated));
                 self.push_indexed(RecordIndex::default(), stream_bytes);
             }
         }
+    }
+
+    /// The whole records in a `line` that is not one record.
+    pub(super) fn shared_line(&self, line: &[u8]) -> Option<SharedLine> {
+        let is_read = self.format == Format::OtlpJson && self.leniency == Leniency::SharedLines;
+        is_read.then(|| SharedLine::of(line))?
     }
 
     fn push_synopsis(&mut self, synopsis: Vec<u8>) {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use etg_core::{Block, Counts, FileMap, Stop};
-use etg_index::{BlockIndex, RECORD_INDEX_BYTES_MAX};
+use etg_index::{BlockIndex, Leniency, RECORD_INDEX_BYTES_MAX};
 use etg_span::line::LINE_BYTES_MAX;
 use etg_span::otlp::RECORD_BYTES_MAX;
 use etg_span::{Format, Rules, Secret};
@@ -153,11 +153,9 @@ impl<'a, 'b> Indexer<'a, 'b> {
     pub async fn index_again(
         mut self,
         block: Block,
-        is_verbatim: bool,
+        leniency: Leniency,
     ) -> Result<CachedBlock, SourceError> {
-        if is_verbatim {
-            self.index.read_verbatim();
-        }
+        self.index.set_leniency(leniency);
         self.index.limit_errors(0);
         self.read_up_to(block.counts.bytes as usize).await?;
         let skipped_offsets =

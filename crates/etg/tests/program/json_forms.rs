@@ -1,11 +1,11 @@
 //! OTLP JSON as tools really write it.
 
-use etg_index::BlockIndex;
+use etg_index::{BlockIndex, Leniency};
 use etg_span::{Format, Rules, Secret};
 use etg_stream::Framing;
 use serde_json::{Value, json};
 
-use crate::harness::World;
+use crate::harness::{World, count_traces};
 
 fn scope(trace: u8, code: Value) -> Value {
     let span = json!({"traceId": format!("{trace:032x}"), "spanId": "00000000000000a1", "status": {"code": code}});
@@ -70,18 +70,52 @@ fn a_receiver_takes_spans_under_both_names_once_and_keeps_the_old_librarys_name(
     }
 }
 
+/// A writer was killed before its newline, and then within a record. At last the power failed.
+fn shared_lines() -> [String; 3] {
+    let request = |trace| json!({"resourceSpans": [resource(trace)]}).to_string();
+    [
+        request(1) + &request(2) + &resource(3).to_string(),
+        request(9)[..70].to_owned() + &request(4),
+        "\0".repeat(100) + &request(5),
+    ]
+    .map(|line| line + "\n")
+}
+
+#[test]
+fn whole_records_are_read_whatever_shares_their_line() {
+    for (lines, traces, skipped) in [(1, 3, 0), (3, 5, 2)] {
+        let world = World::new(1);
+        world.append(0, shared_lines()[..lines].concat());
+        world.up("--input otlp-json --collectors 1").succeeds();
+        let mut cat = world.etg("cat --store store --format lines");
+        assert_eq!(count_traces(&cat.succeeds().stdout()), traces);
+        assert_eq!(cat.stderr().contains("possibly incomplete"), skipped > 0);
+        world.etg("verify --streams streams --store store").succeeds();
+    }
+}
+
 #[tokio::test]
 async fn a_block_that_version_10_has_indexed_is_still_read_as_it_was() {
+    // Those are the spans of traces 7 and 9, and that of trace 8 twice.
+    read_again(records().join("\n") + "\n", Leniency::Verbatim, 4).await;
+}
+
+#[tokio::test]
+async fn so_is_one_in_which_version_15_has_skipped_shared_lines() {
+    read_again(records().join("\n") + "\n" + &shared_lines().concat(), Leniency::AnyForm, 9).await;
+}
+
+async fn read_again(bytes: String, leniency: Leniency, spans: u64) {
     use etg_core::Block;
     use etg_source::{BlockReader, Files, ReaderLimits};
     use etg_stream::{Cursor, StreamId};
 
-    let (world, bytes) = (World::new(1), records().join("\n") + "\n");
+    let world = World::new(1);
     world.append(0, &bytes);
     let mut old = BlockIndex::new(Format::OtlpJson, Secret::NONE, Framing::LineStart);
-    old.read_verbatim();
+    old.set_leniency(leniency);
     old.feed(bytes.as_bytes(), &Rules::new(&[]));
-    assert_eq!(old.counts().spans, 4, "traces 7 and 9, and trace 8 twice");
+    assert_eq!(old.counts().spans, spans);
 
     let files = Box::new(Files::new(&world.path("streams"), &["s00.log".into()], true));
     let limits = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
@@ -89,5 +123,5 @@ async fn a_block_that_version_10_has_indexed_is_still_read_as_it_was() {
     let (start, counts, digest) = (Cursor::default(), old.counts(), old.digest());
     let end = Cursor { offset: bytes.len() as u64, ..start };
     let block = Block { stream: StreamId(0), start, end, counts, digest };
-    assert_eq!(reader.index_again(block).await.unwrap().index.counts().spans, 4);
+    assert_eq!(reader.index_again(block).await.unwrap().index.counts().spans, spans);
 }

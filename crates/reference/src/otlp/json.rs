@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::fmt;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::de::{Deserializer, MapAccess, Visitor};
+use serde::de::{Deserializer, IgnoredAny, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::decoded::{Decoded, Pieces, Value};
@@ -88,6 +88,32 @@ pub fn readable(record: &[u8]) -> Option<Cow<'_, str>> {
         }
     }
     (depth <= DEPTH_MAX).then(|| String::from_utf8_lossy(record))
+}
+
+/// `text`, cut before each object that begins a record.
+pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    for at in (0..text.len()).filter(|&at| text[at] == b'{') {
+        let (before, after) = (text[..at].trim_ascii_end(), text[at + 1..].trim_ascii_start());
+        let Some(key) = after.strip_prefix(b"\"") else { continue };
+        let is_request =
+            CHILDREN[0].iter().any(|it| key.starts_with(&[it.as_bytes(), b"\""].concat()));
+        let is_wrapped = before.ends_with(br#""result":"#) || before.ends_with(br#""trace":"#);
+        let is_nested = before.last().is_some_and(|it| b"[,:".contains(it));
+        let is_key = key.first().is_some_and(u8::is_ascii_alphabetic);
+        if is_key && !is_nested || is_request && !is_wrapped {
+            pieces.push(&text[std::mem::replace(&mut start, at)..at]);
+        }
+    }
+    pieces.push(&text[start..]);
+    pieces
+}
+
+/// The value with which `text` begins, or nothing, and the rest.
+pub fn split_off_value(text: &[u8]) -> (&[u8], &[u8]) {
+    let mut values = serde_json::Deserializer::from_slice(text).into_iter::<IgnoredAny>();
+    let is_value = matches!(values.next(), Some(Ok(_)));
+    text.split_at(if is_value { values.byte_offset() } else { 0 })
 }
 
 /// The request within `record`, if a tool has wrapped or renamed it.

@@ -27,11 +27,33 @@ pub fn json(record: &[u8], rules: Option<&Rules>, mut visit: impl FnMut(Entry<'_
     if record.iter().all(u8::is_ascii_whitespace) {
         return visit(Entry::Padding);
     }
+    let request = request_in(record);
+    if let Some(spans) = spans(request.as_bytes(), json::split) {
+        return visit_all(Some(spans), json::span, rules, visit);
+    }
+    // Whole records may share the line with each other, with zeros and with torn ones.
+    let (mut members, mut has_remains) = (Vec::new(), record.contains(&0));
+    for piece in record.split(|&it| it == 0).flat_map(json::pieces) {
+        let (first, rest) = json::split_off_value(piece);
+        let request = request_in(first);
+        let is_whole = spans(request.as_bytes(), json::split).is_some_and(|it| !it.is_empty());
+        let inner = request.trim().strip_prefix('{').and_then(|it| it.strip_suffix('}'));
+        members.extend(inner.filter(|_| is_whole).map(String::from));
+        let rest = if is_whole { rest } else { piece };
+        has_remains |= !rest.strip_prefix(b"\xef\xbb\xbf").unwrap_or(rest).trim_ascii().is_empty();
+    }
+    if has_remains || members.is_empty() {
+        visit(Entry::Malformed);
+    }
+    let joined = format!("{{{}}}", members.join(","));
+    visit_all(spans(joined.as_bytes(), json::split), json::span, rules, visit);
+}
+
+/// It is empty if `record` is nested too deeply.
+fn request_in(record: &[u8]) -> String {
     let record = json::readable(record).unwrap_or_default();
     let unwrapped = json::unwrapped(&record);
-    let record =
-        unwrapped.as_ref().map_or(record, |it| json::readable(it.as_bytes()).unwrap_or_default());
-    visit_all(spans(record.as_bytes(), json::split), json::span, rules, visit);
+    unwrapped.as_ref().map_or(record, |it| json::readable(it.as_bytes()).unwrap_or_default()).into()
 }
 
 /// Each span's bytes, a digest of the other fields of the three messages around it, and whether it is a giant.
