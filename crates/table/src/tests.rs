@@ -30,6 +30,7 @@ const QUIET: Findings = Findings {
     longest_millis: 0,
     stopped_millis: 0,
     starts_millis: 0,
+    lasted_millis: 0,
     began_at_millis: None,
     has_old_error: false,
     mistaken_arrival: None,

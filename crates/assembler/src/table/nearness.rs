@@ -1,5 +1,5 @@
 //! Decides which traces lie near a [gap](etg_core::Gap), a record that was skipped as malformed, or a line that runs into another.
-//! The truncation of a file marks only the traces within a reach, as it may come every few seconds.
+//! The truncation of a file marks only the traces that were under way within a reach of it, as it may come every few seconds.
 //!
 //! A window looks back as far as its oldest row, so its plan tells only whether any trace can be near. Each trace is
 //! judged by its own lookback. That is a time, and a gap is a range of offsets, so the plans' blocks translate.
@@ -74,14 +74,29 @@ impl Nearness {
 
     /// The mark, if any, for what the window of `plan` outputs of a row that has these `needs`.
     pub fn doubts(&self, gaps: &Gaps, plan: &Plan, table: &TablePlan, needs: Needs) -> Doubts {
-        let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
-        let (remembers_from, reach) =
-            (table.remembers_from, plan.settings.bounds.reach.millis.unwrap_or(0));
-        let from = needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(remembers_from);
+        let from = looks_back_from(plan, table, needs);
         let is_near = gaps.are_near_from(plan, from)
             || self.may_be_near && self.lost_until >= Some(from)
             || self.skipped_until >= Some(from)
-            || self.truncated_until >= Some(needs.owed_from.minus(reach).max(from));
+            || self.millis_since_truncation(plan, table, needs) == Some(0);
         Doubts::default().with(Doubt::NearGap, is_near)
     }
+
+    /// A trace with these `needs` that has lasted so long may have begun before a truncation within its lookback.
+    pub fn millis_since_truncation(
+        &self,
+        plan: &Plan,
+        table: &TablePlan,
+        needs: Needs,
+    ) -> Option<u64> {
+        let seen_at =
+            self.truncated_until.filter(|&it| it >= looks_back_from(plan, table, needs))?;
+        let reach = plan.settings.bounds.reach.millis.unwrap_or(0);
+        Some(needs.owed_from.minus(reach).since(seen_at))
+    }
+}
+
+fn looks_back_from(plan: &Plan, table: &TablePlan, needs: Needs) -> LogicalTime {
+    let lookback = plan.settings.bounds.behind().millis.unwrap_or(0);
+    needs.looks_back_from.min(needs.owed_from.minus(lookback)).max(table.remembers_from)
 }

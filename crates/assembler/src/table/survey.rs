@@ -6,6 +6,7 @@ use etg_conventions::{duration_nanos, is_possible_time};
 use etg_core::{LatestClock, Verdicts, WindowId};
 use etg_hold::{Clue, Examined, Outlines, Reckoning, Service, Signs, SpanFacts, SpanId, examine};
 use etg_index::EntryHash;
+use etg_span::line;
 use etg_span::otlp::Facts;
 use etg_span::{Format, Rules, TraceId};
 use etg_stream::{Position, StreamId};
@@ -71,6 +72,8 @@ struct Survey<'a> {
     /// The first and the last start, of those that no clock can have shown and of the others.
     starts: [Option<(u64, u64)>; 2],
     longest_logical_millis: u64,
+    /// The first start and the last end.
+    times_millis: Option<(u64, u64)>,
     /// The last end of the spans that began before the lookback, and whether one of those is an error.
     old: Option<(u64, bool)>,
     /// The first end of the errors that were due within a lookback of the forgotten spans. They need not be as old as those.
@@ -134,6 +137,7 @@ impl<'a> Survey<'a> {
             lookback_millis: row.lookback_millis(window, findings.searched_from),
             least_lookback_millis: row.least_lookback_millis(window, findings.searched_from),
             starts: [None; 2],
+            times_millis: None,
             longest_logical_millis: 0,
             old: None,
             late_error_millis: None,
@@ -196,6 +200,8 @@ impl<'a> Survey<'a> {
         };
         let Some(facts) = facts else {
             let micros = start_time(self.format, self.row.id, span.bytes)?;
+            let nanos = line::Span::parse(span.bytes).map_or(0, |it| it.duration_nanos());
+            self.add_times(micros / 1_000, (micros / 1_000).saturating_add(nanos / 1_000_000));
             self.findings.spans += 1;
             self.findings.last_end_millis = self.findings.last_end_millis.max(micros / 1_000);
             return Some(micros);
@@ -220,8 +226,16 @@ impl<'a> Survey<'a> {
         self.add_length(span.hash, length.div_ceil(1_000_000));
         if has_start && facts.start_nanos > 0 {
             self.add_age(span, facts);
+            self.add_times(facts.start_nanos / 1_000_000, end_millis);
         }
         Some(facts.start_nanos)
+    }
+
+    #[inline]
+    fn add_times(&mut self, start_millis: u64, end_millis: u64) {
+        let (first, last) = self.times_millis.get_or_insert((start_millis, end_millis));
+        (*first, *last) = (start_millis.min(*first), end_millis.max(*last));
+        self.findings.lasted_millis = *last - *first;
     }
 
     #[inline]
