@@ -17,7 +17,7 @@ pub enum Doubt {
     UndecodableSpan,
     /// It was output before it was over because of its size.
     TooLargeToHold,
-    /// While it was under way, a receiver failed for so long that senders may have dropped spans.
+    /// While it was under way, a receiver or a Kafka broker failed for so long that senders may have dropped spans.
     ReceiverOutage,
     /// It had spans that were deleted before its error came, to make room or by a change of the settings.
     /// Or it could not be held for the whole hold, as that would have kept the log from being trimmed.
@@ -78,7 +78,7 @@ impl fmt::Display for Doubt {
             Self::NearGap => "it lies near a gap in the streams, and may lack spans",
             Self::UndecodableSpan => "one of its spans could not be decoded or was too long, and was left out or cut short",
             Self::TooLargeToHold => "it is too large to be held until it is over",
-            Self::ReceiverOutage => "a receiver was unavailable, so senders may have dropped spans",
+            Self::ReceiverOutage => "a broker or a receiver was unavailable, so senders may have dropped spans",
             Self::LookbackShortened => {
                 "the log was too small or the lookback was shortened, so its first spans were deleted or its hold was cut short"
             }

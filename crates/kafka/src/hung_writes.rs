@@ -5,8 +5,9 @@ use std::time::{Duration, Instant};
 
 use crate::metadata::BrokerAddress;
 
-/// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client.
-const RETRIES_MAX: Duration = Duration::from_secs(300);
+/// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client. It is also the
+/// longest that librdkafka can be set to wait for one request.
+pub const RETRIES_MAX: Duration = Duration::from_secs(300);
 
 /// The leader epoch and the log end that each deposed leader of a partition had last, and since when.
 #[derive(Default)]

@@ -54,7 +54,8 @@ impl Driver<'_> {
                     true => self.report_broken(*stream, end.offset, longest.offset),
                     false => lengths.push(end.offset),
                 }
-                rounds.extend(standstills.round().map(|it| (*stream, it.as_millis() as u64)));
+                let round = standstills.round(survey.are_all_seen);
+                rounds.extend(round.map(|it| (*stream, it.as_millis() as u64)));
             }
             alone.extend((lengths.len() < 2).then_some(*stream));
             shortest.push((*stream, lengths.into_iter().fold(longest.offset, Ord::min)));

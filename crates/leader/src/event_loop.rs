@@ -197,6 +197,7 @@ impl Driver<'_> {
         let setup = Setup {
             settings: settings.clone(),
             first_positions: manifest.first_positions().into(),
+            is_topic: manifest.topic.is_some(),
             start_offsets: (0..streams as u32).map(start).collect(),
             intervals_per_stream: self.intervals_per_stream(streams),
             assemblers: self.team().members.len(),

@@ -186,6 +186,7 @@ impl StreamLag {
 
     fn raise_to(&mut self, millis: u64) {
         if millis > self.peaks.iter().map(|it| it.1).max().unwrap_or(0) {
+            self.peaks.retain(|peak| peak.0 > self.delivered_at);
             self.peaks.push_front((self.delivered_at, millis));
         }
     }

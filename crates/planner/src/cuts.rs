@@ -27,9 +27,9 @@ use std::time::{Duration, Instant};
 
 use etg_core::{Availability, Plan, ReceiverReport};
 use etg_senders::{
-    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, Outages, SenderModel, StreamsAway,
+    BACKOFF_SETTLED_MILLIS, Cause, FAILOVER_MILLIS, Faults, Loss, Outages, SenderModel, StreamsAway,
 };
-use etg_stream::{Cut, LogicalTime, StreamEnd, StreamId};
+use etg_stream::{Cut, LogicalTime, Moment, StreamEnd, StreamId};
 
 use super::clock::Clock;
 use super::copy_lag::CopyLag;
@@ -37,6 +37,9 @@ use super::real_clock::RealClock;
 use super::receivers::{CutTimes, Receivers};
 use super::watch::Watch;
 
+/// Kafka's producers give up on a span after five minutes, and collectors then cease to wait for one that is stuck at a broker. So the
+/// traces of an outage that long are marked. This is a little less, as the logical clock leaves out a change of leaders.
+const LOSSY_OUTAGE_MILLIS_MIN: u64 = 280_000;
 /// Beyond this many cuts that wait to be indexed, every other one is dropped.
 const PENDING_MAX: usize = 256;
 /// Plans record the pending cuts once the oldest has waited this long to be indexed.
@@ -128,6 +131,8 @@ pub struct Schedule {
     pub held_due: Option<LogicalTime>,
     /// Whether the producers may be OpenTelemetry Collectors, which back off for long after a request has timed out.
     pub is_otlp: bool,
+    /// Whether the producers write to brokers, and give up on a span after some time.
+    pub is_topic: bool,
     pub senders: SenderModel,
     /// How many blocks may wait to be owned, and the time after which the oldest of those that do has entered.
     pub unowned: (u64, LogicalTime),
@@ -354,6 +359,10 @@ impl Cuts {
             is_log: self.intake() == Intake::Receivers,
         };
         self.faults.record(since..self.time, Cause::StreamsAway(away));
+        if schedule.is_topic && self.time.since(since) >= LOSSY_OUTAGE_MILLIS_MIN {
+            let ended = Moment { time: self.time, at_millis: 0 };
+            self.faults.record_loss(Loss::new(since..self.time, ended, true));
+        }
         self.source_outage_end = is_total.then_some(self.time).or(self.source_outage_end);
     }
 
@@ -515,6 +524,7 @@ mod tests {
                 reach_millis: None,
                 held_due: None,
                 is_otlp: false,
+                is_topic: false,
                 senders: SenderModel::default(),
                 unowned: (u64::MAX, LogicalTime(0)),
             };
@@ -537,6 +547,7 @@ mod tests {
             reach_millis: Some(5_000),
             held_due: None,
             is_otlp: false,
+            is_topic: false,
             senders: SenderModel::default(),
             unowned: (u64::MAX, LogicalTime(0)),
         };
@@ -562,5 +573,37 @@ mod tests {
             cuts.start_query(now);
         });
         assert!(deadline > 5_100, "{deadline}");
+    }
+
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces() {
+        let is_marked = |is_topic, seconds, error_after| {
+            let now = Instant::now();
+            let mut cuts = Cuts::resume(None, now);
+            cuts.start_query(now);
+            cuts.on_failed_source();
+            (0..seconds).for_each(|it| cuts.on_slow_source(now + Duration::from_secs(it)));
+            let found = Found { ends: vec![StreamEnd::at(1)], is_new: true, reports: &[] };
+            let schedule = Schedule {
+                interval: Duration::from_millis(100),
+                reach_millis: Some(5_000),
+                held_due: None,
+                is_otlp: false,
+                is_topic,
+                senders: SenderModel::default(),
+                unowned: (u64::MAX, LogicalTime(0)),
+            };
+            cuts.finish_query(now + Duration::from_secs(seconds), found, schedule);
+            cuts.outages.may_have_lost(&etg_senders::UnderWay {
+                during: LogicalTime(error_after)..LogicalTime(500_000),
+                error_after: LogicalTime(error_after),
+                began_at_millis: Some(1 << 40),
+                do_clocks_agree: true,
+            })
+        };
+        assert!(is_marked(true, 300, 0) && is_marked(true, 300, 299_000));
+        assert!(!is_marked(true, 300, 310_000), "it began later");
+        assert!(!is_marked(true, 200, 0) && !is_marked(false, 300, 0));
     }
 }

@@ -157,6 +157,7 @@ impl World {
                 .last()
                 .map_or(Settings::new(bounds, Vec::new()), |(plan, _)| plan.settings.clone()),
             first_positions: Vec::new(),
+            is_topic: false,
             start_offsets: vec![0; if self.adds_streams { 1 } else { self.streams.len() }],
             intervals_per_stream: self.intervals_per_stream,
             // With a reach in time, most planners that resume find another number of assemblers.

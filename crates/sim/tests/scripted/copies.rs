@@ -77,3 +77,13 @@ fn traces_stay_whole_when_only_a_copy_is_left_that_is_made_in_long_rounds() {
         script.fault(lost_at.., Crash(Collector(0))).check();
     }
 }
+
+/// The copy stands still for 38 s, and then for 100 s, while the longer one is out of reach.
+#[test]
+fn traces_wait_for_a_copy_whose_round_is_longer_than_its_last() {
+    let script = Script::files(1).nodes(2, 1).reach_seconds(3.0).trickle(0.5..40.0);
+    let rounds = [2.0..40.0, 41.0..141.0].into_iter();
+    let script = rounds.fold(script, |it, round| it.fault(round, CopyLags(Collector(1), 0)));
+    let script = script.trace(&[error(0, 40.5), span(0, 42.0)]).ends_at(240.0);
+    script.fault(38.0.., Crash(Collector(0))).check();
+}
