@@ -54,7 +54,7 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A span line runs into the next, as its writer died within it or ended it with a carriage return alone | Both are one valid line, since tags may hold any byte. The second line's error is lost, or goes to the first line's trace. The status warns and the traces nearby are marked, unless the line was torn within its trace ID. Have each writer begin with a newline |
 | A space follows `error=1` at the end of a line | That tag has another value, and is no error. The status warns, and `--error-rule error=1` matches it |
 | Policies are changed under a reach in lines | They also judge the traces that are in the streams but not output yet, as nothing says when those were written |
-| Under a reach in lines, Kafka has deleted uneven amounts of the partitions | They are [aligned](../crates/kafka/README.md) by a sample of the traces. Traces that use more of the reach than any in that sample can lack spans, without a mark |
+| Under a reach in lines, Kafka has deleted uneven amounts of the partitions, or old rotated files are gone | The streams are [aligned](../crates/kafka/README.md) by a sample of the traces. Traces that use more of the reach than any in that sample can lack spans, without a mark |
 | An exporter is gone for good | It looks like one that is paused, so retention waits until the disk is full and receivers refuse. `etg status` names it, and the command that lets retention pass. `--forget-exporters-after` does that for you, at the price of that exporter's traces |
 | A trace is left out, and then turns slow or fails | By its `tracestate` it counts nearly twice: the traces that stood for it were exported already. [Span metrics](../crates/metrics/README.md) count it once |
 | The topic of an export gains partitions | A key then has another partition, so a late record may not follow its trace. The exporter's next session warns |
@@ -78,5 +78,5 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A redacting receiver and the leader both reach a log that is kept apart, but not the store, and `etg reconfigure` reaches the store, but no assembler | To the cluster that looks like a store that is away for all. The command says that the change applies at the next start, and it does once one of the two reaches the store |
 | All clients of the only receiver vanish without closing their connections | Output stops until a request is accepted or the patience is over. A second receiver prevents that |
 | An outage of files or Kafka ended before the store's first start, or before a start that left no write and no node | It is not waited for. With `--stream-names`, a file that is missing at that start counts as an outage only from then on |
-| A Kafka producer hangs at a silent broker | It is waited for until 60 s after Kafka has dropped that broker. For a longer timeout, declare the excess and the producer's backoff as `--sender-retry`. A first write to that broker after then, by old metadata, is not waited for. A start waits 60 s for any dropped broker that is silent, so unregister those that are gone for good. Before Kafka 4.0, a start knows only of the dropped brokers that `--streams` names, so name them all |
-| A Kafka producer hangs at a deposed leader | It is waited for only if collectors can reach that broker, and for at most five minutes after its last record there |
+| A Kafka producer hangs at a silent broker | It is waited for until five minutes after Kafka has dropped that broker, and the traces until then are marked. For a longer timeout, declare the excess and the producer's backoff as `--sender-retry`. A first write to that broker after then, by old metadata, is not waited for. A start waits five minutes for any dropped broker that is silent, so unregister those that are gone for good. Before Kafka 4.0, a start knows only of the dropped brokers that `--streams` names, so name them all |
+| A Kafka producer hangs at a deposed leader | It is waited for only if collectors can reach that broker, and for at most five minutes after its last record there. The traces until then are marked |

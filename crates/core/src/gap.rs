@@ -40,7 +40,7 @@ pub struct Gap {
     pub time: LogicalTime,
     /// The furthest that any stream was indexed then.
     pub position: Position,
-    /// For what a topic had lost before the store began: the first position that every partition has. That gap is never stored.
+    /// For what came before the store began: the first position that every stream has. That gap is never stored.
     #[serde(skip)]
     pub whole_from: Position,
     /// Whether a full log of requests may drop what it keeps for the requests that it was refusing at `time`.

@@ -36,7 +36,7 @@ pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
 pub use self::inventory::{Holding, Inventory};
 use self::listing::Entry;
 use self::locating::Located;
-pub use self::naming::Naming;
+pub use self::naming::{Naming, rank_in, uncompressed};
 use self::reader::FileReader;
 pub use self::tracking::{Catalog, FileSet};
 use self::tracking::{LookError, Purpose, Tracker};

@@ -25,9 +25,9 @@ pub struct ProposedGap {
 }
 
 impl Store {
-    /// All gaps. If the store began in the middle of a topic, what came before is missing like any gap,
+    /// All gaps. If the store began in the middle of its streams, what came before is missing like any gap,
     /// and is the first. This takes one request if there is no new gap, and none for files of lines with a
-    /// reach in lines, which cannot have gaps.
+    /// reach in lines, which cannot have other gaps.
     pub async fn gaps(&self, manifest: &Manifest) -> Result<Gaps, StoreError> {
         self.gaps_given(manifest, None).await
     }
@@ -38,18 +38,18 @@ impl Store {
         manifest: &Manifest,
         count: Option<usize>,
     ) -> Result<Gaps, StoreError> {
-        if !manifest.has_record_offsets()
-            && manifest.input == Format::Lines
-            && manifest.settings.bounds.reach.millis.is_none()
-        {
-            return Ok(Gaps::default());
-        }
         let starts = manifest.topic.iter().flat_map(|topic| &topic.start_offsets);
         let skipped = (0..).map(StreamId).zip(starts).filter(|&(_, &start)| start > 0);
         let lost = skipped.map(|(stream, &start)| (stream, 0..start)).collect();
         let whole_from = manifest.first_positions().iter().copied().max().unwrap_or_default();
-        let start =
-            Some(Gap { lost, whole_from, ..Gap::default() }).filter(|gap| !gap.lost.is_empty());
+        let start = Some(Gap { lost, whole_from, ..Gap::default() })
+            .filter(|_| manifest.begins_in_mid_stream());
+        if !manifest.has_record_offsets()
+            && manifest.input == Format::Lines
+            && manifest.settings.bounds.reach.millis.is_none()
+        {
+            return Ok(Gaps(start.into_iter().collect()));
+        }
         let mut accepted = self.known_gaps.lock().unwrap().clone();
         if count.is_none_or(|count| start.iter().len() + accepted.len() < count) {
             accepted = self.accepted_gaps().await?;

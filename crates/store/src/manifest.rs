@@ -34,6 +34,9 @@ pub struct Manifest {
     /// Set if the streams are the files whose names match this pattern, in place of `*.log`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pattern: Option<String>,
+    /// Set if files under a reach in lines had rotated when the store was made: the position at which each stream's live file began.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_file_positions: Vec<Position>,
     /// Set if the streams are a Kafka topic's partitions. More of them may then be added.
     pub topic: Option<TopicOrigin>,
     /// Set if the streams are the slots of a log of requests. More of them may then be added.
@@ -127,6 +130,7 @@ impl Manifest {
             streams,
             folder: None,
             pattern: None,
+            first_file_positions: Vec::new(),
             topic: None,
             log: None,
             made_at: None,
@@ -160,14 +164,15 @@ impl Manifest {
         self.topic.is_some() || self.log.is_some()
     }
 
-    /// Whether the store was made from a topic whose first records were skipped or already deleted.
+    /// Whether the store was made from streams whose first records were skipped or already deleted.
     pub fn begins_in_mid_stream(&self) -> bool {
-        self.topic.iter().flat_map(|topic| &topic.start_offsets).any(|&offset| offset > 0)
+        !self.first_file_positions.is_empty()
+            || self.topic.iter().flat_map(|topic| &topic.start_offsets).any(|&offset| offset > 0)
     }
 
-    /// See [`TopicOrigin::first_positions`].
+    /// See [`TopicOrigin::first_positions`] and [`Self::first_file_positions`].
     pub fn first_positions(&self) -> &[Position] {
-        self.topic.as_ref().map_or(&[], |topic| &topic.first_positions)
+        self.topic.as_ref().map_or(&self.first_file_positions, |topic| &topic.first_positions)
     }
 
     /// Whether streams may be added after the store was made.

@@ -192,6 +192,7 @@ async fn read_streams(
     rules: &Rules,
 ) -> Result<(Expected, bool)> {
     let input = manifest.input.to_string().parse()?;
+    let firsts = Vec::from_iter(manifest.first_positions().iter().map(|it| it.0));
     Ok(match &args.streams.source {
         Some(Source::Folder(folder)) if manifest.log.is_none() => {
             let (files, gaps) =
@@ -214,7 +215,10 @@ async fn read_streams(
             let is_trimmed = has_freed_start(folder, manifest)?;
             let mended = without_tears(folder, manifest, &gaps, is_trimmed)?;
             let folder = mended.as_ref().map_or(&**folder, TempDir::path);
-            (Expected::from_streams_of(input, folder, rules)?, is_trimmed)
+            (
+                Expected::from_streams_of(input, folder, rules)?.with_first_positions(&firsts),
+                is_trimmed,
+            )
         }
         None | Some(Source::Folder(_) | Source::Bucket(_)) => {
             let log = args.streams.open_log(&args.store.location, manifest).await?;
@@ -230,7 +234,6 @@ async fn read_streams(
             let partitions = (0..).map(|it| origin.partition_of(StreamId(it))).zip(offsets);
             let expected =
                 Expected::from_partitions(input, &config, &Vec::from_iter(partitions), rules)?;
-            let firsts = Vec::from_iter(manifest.first_positions().iter().map(|it| it.0));
             (expected.with_first_positions(&firsts), is_trimmed)
         }
     })

@@ -1,0 +1,75 @@
+//! A store with a reach in lines that is made from files which have an earlier part.
+
+use std::fs;
+use std::ops::Range;
+
+use crate::harness::{World, span};
+
+const FLAGS: &str = "--collectors 2 --reach 100";
+
+/// The lines of `stream` at these `positions`. Each trace has a span at the same position of either stream.
+fn lines(stream: u32, positions: Range<u32>) -> String {
+    let tags = |number| if stream == 1 && number % 50 == 0 { "error=1" } else { "" };
+    positions.map(|it| span(&format!("a{it}"), stream, "op", tags(it))).collect()
+}
+
+/// A world in which each stream has files of these names and positions, oldest first.
+fn world_with(streams: [&[(&str, Range<u32>)]; 2]) -> World {
+    let world = World::new(2);
+    for (stream, files) in (0..).zip(streams) {
+        for (name, positions) in files {
+            fs::write(world.path("streams").join(name), lines(stream, positions.clone())).unwrap();
+        }
+    }
+    world
+}
+
+/// Makes the store, and lets the streams go on from these `ends`. Every trace from `first` on must be whole, and any partial one marked.
+#[track_caller]
+fn assert_whole_from(world: &World, ends: [u32; 2], first: u32) {
+    world.etg("init --streams streams --store store --reach 100").succeeds();
+    (0..)
+        .zip(ends)
+        .for_each(|(stream, end)| world.append(stream.into(), lines(stream, end..9_000)));
+    world.up(FLAGS).succeeds();
+    let mut cat = world.etg("cat --store store --format lines");
+    let (output, marks) = (String::from_utf8(cat.succeeds().stdout()).unwrap(), cat.stderr());
+    for number in (0..9_000).step_by(50) {
+        let spans = output.matches(&format!("a{number}|")).count();
+        let is_marked = marks.contains(&format!("trace a{number} is possibly incomplete"));
+        assert!(spans == 2 || number < first && (spans == 0 || is_marked), "trace {number}");
+    }
+}
+
+#[test]
+fn a_stream_that_has_rotated_begins_after_the_lines_of_its_old_files() {
+    let rotated = [("s00.log.2", 0..1_000), ("s00.log.1", 1_000..3_000)];
+    assert_whole_from(&world_with([&rotated, &[("s01.log", 0..2_000)]]), [3_000, 2_000], 3_000);
+}
+
+#[test]
+fn traces_show_how_many_lines_the_deleted_files_had() {
+    let one = [("s00.log.1", 700..3_000), ("s00.log", 3_000..3_500)];
+    let other = [("s01.log-20250131", 2_100..2_600), ("s01.log", 2_600..4_200)];
+    assert_whole_from(&world_with([&one, &other]), [3_500, 4_200], 3_000);
+}
+
+#[test]
+fn a_backup_of_a_live_file_is_no_earlier_part_of_it() {
+    let one = [("s00.log.20250131", 0..2_000), ("s00.log", 0..3_000)];
+    assert_whole_from(&world_with([&one, &[("s01.log", 0..3_000)]]), [3_000; 2], 0);
+}
+
+#[test]
+fn a_store_is_refused_if_nothing_shows_how_its_streams_line_up() {
+    let world = world_with([&[("s00.log.1.gz", 0..1)], &[("s01.log", 0..50)]]);
+    let complaint = world.up(FLAGS).fails();
+    assert!(complaint.contains("s01.log and s00.log line up"), "{complaint}");
+    assert!(complaint.contains("--reach-time"), "{complaint}");
+
+    fs::remove_file(world.path("streams/s00.log.1.gz")).unwrap();
+    world.append(0, "\0".repeat(8 << 10) + &lines(0, 40..50));
+    let complaint = world.up(FLAGS).fails();
+    assert!(complaint.contains("the start of s00.log was freed"), "{complaint}");
+    world.up("--collectors 2 --reach-time 1s").succeeds();
+}
