@@ -1,7 +1,7 @@
 //! The revisions of the [`FileMap`]. Revision N is `files/N`, and only the newest counts.
 //!
-//! Old revisions are deleted, so a collector that has slept may create a number again. That does no harm, as it reads the newest
-//! revision before it uses any.
+//! Old revisions are deleted, so a leader that has slept may create a number again. That does no harm, as it reads the newest
+//! revision before it uses any. Each has a spare copy, which stands in for it if it is damaged or lost.
 
 use etg_core::FileMap;
 use object_store::path::Path;
@@ -23,15 +23,17 @@ impl Store {
     pub async fn file_map(&self, known: u64) -> Result<Option<FileMap>, StoreError> {
         let decode = |object: Envelope| object.json().filter(FileMap::is_plausible);
         loop {
-            let names = self.list(Some(&FILES.into())).await?;
-            let Some(newest) = names.iter().filter_map(number_of).max().filter(|&it| it > known)
-            else {
+            let folders = [FILES.into(), spare_name(&FILES.into())];
+            let (names, spares) =
+                futures::try_join!(self.list(Some(&folders[0])), self.list(Some(&folders[1])))?;
+            let numbers = names.iter().chain(&spares).filter_map(number_of);
+            let Some(newest) = numbers.max().filter(|&it| it > known).map(map_name) else {
                 return self.check_present().map(|()| None);
             };
-            let map = match self.get_as(&map_name(newest), decode).await {
-                Err(damage @ StoreError::Damaged { .. }) => {
-                    Some(self.get_as(&spare_name(&map_name(newest)), decode).await?.ok_or(damage)?)
-                }
+            let spare = async || self.get_as(&spare_name(&newest), decode).await;
+            let map = match self.get_as(&newest, decode).await {
+                Err(damage @ StoreError::Damaged { .. }) => Some(spare().await?.ok_or(damage)?),
+                Ok(None) => spare().await?,
                 map => map?,
             };
             if map.is_some() {
@@ -59,7 +61,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn the_first_proposal_of_the_newest_revision_counts_and_outlives_damage() {
+    async fn the_first_proposal_of_the_newest_revision_counts_and_outlives_damage_and_loss() {
         let store = Store::in_memory();
         let map = |revision, folder_inode| FileMap { revision, folder_inode, ..FileMap::default() };
         for revision in (1..=9).chain([2, 9]) {
@@ -69,5 +71,7 @@ mod tests {
         store.replace(&map_name(9), &Envelope::of_json(&"damaged")).await.unwrap();
         assert_eq!(store.file_map(0).await.unwrap(), Some(map(9, 1)));
         assert_eq!(store.list(Some(&FILES.into())).await.unwrap().len(), 5);
+        store.delete_all(store.list(Some(&FILES.into())).await.unwrap()).await.unwrap();
+        assert_eq!(store.file_map(0).await.unwrap(), Some(map(9, 1)));
     }
 }
