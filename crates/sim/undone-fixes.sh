@@ -975,12 +975,13 @@ plant in1-a-new-process-ends-a-failure loses_no_span_in_a_crash_loop \
     'earlier.relapsed_until.max(Some(until))' 'None'
 
 suite=rotated_files
-file=source/src/files/revising.rs
+file=source/src/files/account/placing.rs
 plant a-file-is-closed-within-a-line a_renamed_file_stays_open \
-    '!ends_whole(&file, from..end, self.format)?' 'false'
+    'seen.ends_whole() || self.has_ended_within_line(stream, &seen)' 'true'
 suite=rotation
+file=source/src/files/account.rs
 plant a-truncation-awaits-no-copy each_line_that_a_truncation \
-    'self.awaits_truncation = true' '()'
+    'Likeness::Fresh => self.leave_unplaced(seen, Verdict::Undecided)' 'Likeness::Fresh => {}'
 file=source/src/files/naming.rs
 plant generations-count-upwards positions_run_on \
     'Reverse(it)' 'Reverse(GENERATIONS_MAX - it)'

@@ -12,30 +12,36 @@
 //!
 //! 1. **An offset never changes its meaning.** A revision only closes extents, appends new ones, and forgets old ones. So a block
 //!    can be read again under any later revision, also after a rewind.
-//! 2. **A revision is stored before any end is reported that depends on it**, and only if its number is free.
+//! 2. **The leader stores a revision before it uses any end that depends on it**, and only if its number is free. A collector
+//!    proposes it in its answer to a query, which has all that the leader knows of the streams. So no extent is closed below a block.
 //! 3. **[`FileMap::STRIDE`] unused offsets follow each closed extent.** So a node whose map is outdated cannot take an offset of
 //!    the next file for one of the last. It finds that file too short, and fetches the map.
 //! 4. **Each byte of a file is in at most one extent.**
+//! 5. **A file has an [anchor](KnownFile::anchors) before any end covers one of its spans**, unless the first lies megabytes deep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use etg_stream::{Offset, StreamId};
+use etg_stream::{Cursor, Offset, StreamEnd, StreamId};
 use serde::{Deserialize, Serialize};
+
+use crate::StreamPlan;
 
 /// One revision of the map. The [module](self) explains it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileMap {
     /// Its number, from 1. A map that is not stored has 0.
     pub revision: u64,
-    /// The inode of the folder whose collectors may revise it. Any other folder is a copy.
+    /// The inode of the folder that it describes.
     pub folder_inode: u64,
+    /// The leader has seen several copies of the folder. Each stream is then the file of its name, and no rotation is followed.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_copies: bool,
     /// The streams, in order.
     pub streams: Vec<FileChain>,
-    /// The files that are in some extent, or are still in the folder and must not be read again.
+    /// The files that were read or excluded. Those that have left the folder are remembered for a while, as they may come back.
     pub files: BTreeMap<FileId, KnownFile>,
-    /// With a reach in time: files that were read, and are neither in the folder nor in any extent now, oldest first. One that is
-    /// uncompressed or restored is known by this, and is not read again.
+    /// Only in a map of version 15: files that have left the folder, oldest first. See [`Self::upgraded`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub departed: Vec<KnownFile>,
     /// How many IDs were given to files.
@@ -43,6 +49,15 @@ pub struct FileMap {
     /// With a reach in lines: further files that have the names of streams, and were empty beside a running cluster.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub empty_names: BTreeSet<String>,
+    /// With a reach in time: new files that have nothing to read yet, and the names under which they were seen. They may get any other.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unread: Vec<(Inode, String)>,
+    /// With a reach in time: the compressed files that are accounted for. A map of version 15 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compressed: Option<BTreeSet<Inode>>,
+    /// With a reach in time: copies that have gone on growing for so long that no truncation of their originals is awaited.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub mirrors: BTreeSet<Inode>,
 }
 
 /// Tells a file from all others of its store.
@@ -79,12 +94,15 @@ pub struct Extent {
 pub struct KnownFile {
     /// What it was called at the last revision.
     pub name: String,
-    /// Its inode then, unless it has never been seen.
+    /// Its inode then, unless it has never been seen or that has other bytes now.
     pub inode: Option<Inode>,
-    /// Its first bytes, and some later ones. They tell a copy of it, and that it was truncated.
+    /// The bytes around the trace IDs of some spans: its first, the first behind each hole, and its last once it is closed.
+    /// Files may begin and end alike, but spans have IDs. So any file that has such bytes is this one, a copy or a piece of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub anchors: Vec<Sample>,
+    /// Its first bytes, and its last once it is closed. They can show that a file is not this one, but not that it is.
     pub samples: Vec<Sample>,
-    /// With a reach in time: the last bytes of its first line or record that has a span. Files may begin alike, but spans have IDs.
-    /// So a file with these bytes is this one, or a piece of it, even if it is too short for the samples.
+    /// Only from version 15, until it has an anchor: the last bytes of its first line or record that has a span.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_span: Option<Sample>,
     /// With a reach in lines: it was begun by this time, in nanoseconds since 1970. That still holds once it is put back with new times.
@@ -93,6 +111,9 @@ pub struct KnownFile {
     /// With a reach in lines: it was put back after its rotation, and so may have the times of that.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_put_back: bool,
+    /// The revision in which it was found to have left the folder.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_in: Option<u64>,
     /// What becomes of its bytes.
     pub usage: Usage,
 }
@@ -107,7 +128,7 @@ pub struct Inode {
 }
 
 /// The checksum of some bytes of a file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Sample {
     /// Where they are.
     pub bytes: Range<u64>,
@@ -123,11 +144,49 @@ pub enum Usage {
     #[default]
     Open,
     /// Closed extents have, or have had, all that lies before this byte.
+    #[serde(alias = "copy_of")]
     ReadUntil(u64),
-    /// It has repeated the first so many bytes of another file, and is not read unless it grows.
-    CopyOf(u64),
     /// It is never read, as it was rotated before the store was made, or is an old file that has come back.
     Ignored,
+}
+
+/// What the leader knows of one stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamState {
+    /// Nothing before this is read again.
+    pub needed_from: Offset,
+    /// Where its last block ends.
+    pub indexed: Cursor,
+    /// The furthest end that it was found to have.
+    pub furthest: StreamEnd,
+    /// Only half a line or record lies between those two.
+    pub is_caught_up: bool,
+}
+
+impl StreamState {
+    /// What a leader knows that resumes from a plan.
+    pub fn of_plan(planned: &StreamPlan) -> Self {
+        let (needed_from, indexed) = (planned.needed_from.offset, planned.indexed);
+        Self { needed_from, indexed, furthest: indexed.end(), is_caught_up: true }
+    }
+
+    /// No block that exists or is under way ends beyond this.
+    pub fn claimed(&self) -> Offset {
+        if self.is_caught_up { self.indexed.offset } else { self.furthest.offset }
+    }
+
+    /// Takes in a further `end`.
+    pub fn reach(&mut self, end: StreamEnd) {
+        self.is_caught_up &= end <= self.furthest;
+        self.furthest = end.max(self.furthest);
+    }
+}
+
+impl KnownFile {
+    /// All checksums that are known of it, the anchors first.
+    pub fn checksums(&self) -> impl Iterator<Item = &Sample> {
+        self.anchors.iter().chain(&self.first_span).chain(&self.samples)
+    }
 }
 
 impl Extent {
@@ -186,6 +245,15 @@ impl FileMap {
         map
     }
 
+    /// The same map in today's form, which has the files that have left the folder among the others.
+    #[must_use]
+    pub fn upgraded(mut self) -> Self {
+        for file in std::mem::take(&mut self.departed) {
+            self.add_file(KnownFile { left_in: Some(0), ..file });
+        }
+        self
+    }
+
     /// Gives `file` the next ID.
     pub fn add_file(&mut self, file: KnownFile) -> FileId {
         let id = FileId(self.file_count);
@@ -213,7 +281,7 @@ impl FileMap {
                 && it.file.map_or(it.end.is_some(), |id| self.files.contains_key(&id))
         };
         let files = self.files.values().chain(&self.departed);
-        let mut samples = files.flat_map(|it| it.samples.iter().chain(&it.first_span));
+        let mut samples = files.flat_map(KnownFile::checksums);
         samples.all(|it| it.bytes.end.checked_sub(it.bytes.start) <= Some(Sample::BYTES_MAX))
             && self.streams.iter().all(|FileChain { extents, .. }| {
                 extents.iter().all(is_sound)

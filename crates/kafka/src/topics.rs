@@ -194,6 +194,7 @@ impl Source for Topics {
             stream_count: self.partitions.stream_count(&counts),
             ends,
             receivers: Vec::new(),
+            has_map: false,
         })
     }
 

@@ -2,16 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use etg_core::FileMap;
 use etg_planner::Copies;
 use etg_rpc::protocol::CopyId;
-use etg_source::Change;
 use etg_stream::{Offset, StreamEnd, StreamId};
 use futures::future::join_all;
 use tracing::warn;
 
 use super::driver::Driver;
-use super::halt::Halt;
 
 /// Where the copies of the open streams end. The list of a stream that has only one copy is empty.
 pub struct Survey {
@@ -61,34 +58,6 @@ impl Driver<'_> {
             shortest.push((*stream, lengths.into_iter().fold(longest.offset, Ord::min)));
         }
         Copies { shortest, alone, rounds, are_all_seen: survey.are_all_seen }
-    }
-
-    /// Halts if the files have several copies, and the ends that were `found` lie in files that rotation has added to the `known`
-    /// streams. Only the collectors of one copy can read those.
-    pub async fn check_rotation_of_copies(
-        &self,
-        found: &[(StreamId, StreamEnd)],
-        known: usize,
-    ) -> Result<(), Halt> {
-        let (manifest, store) = (&self.assembler.manifest, &self.assembler.store);
-        let is_in_new_file = |&&(stream, end): &&(StreamId, StreamEnd)| {
-            stream.index() >= known
-                || end.offset
-                    >= self.with_planner(|it| it.furthest_offset(stream)) + FileMap::STRIDE / 2
-        };
-        let rotated = found.iter().filter(|_| !manifest.has_record_offsets()).find(is_in_new_file);
-        if let Some(&(stream, _)) = rotated
-            && !self.collectors().ends_of_copies(&[stream]).await.0.is_empty()
-            && let Ok(Some(map)) = store.file_map(0).await
-            && map.has_rotated(manifest.streams.len())
-        {
-            let problem = Change::RotatedCopy.with_remedy(false);
-            return Err(Halt::StreamChanged(format!(
-                "stream {} {problem}",
-                manifest.stream_name(stream)
-            )));
-        }
-        Ok(())
     }
 
     fn report_broken(&self, stream: StreamId, length: Offset, longest: Offset) {

@@ -54,6 +54,8 @@ pub struct Driver<'a> {
     /// When each copy of a file has stood still behind another.
     pub standstills: Mutex<BTreeMap<(CopyId, StreamId), Standstills>>,
     pub broken_copy_reports: Throttle,
+    /// The map of files, once a collector has said that there is one.
+    pub files: tokio::sync::Mutex<Option<super::file_map::Keeper>>,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
     /// When the last look at the log of settings began that was answered.
@@ -92,6 +94,7 @@ impl<'a> Driver<'a> {
             queries: AtomicU64::new(0),
             slow_query: Mutex::default(),
             standstills: Mutex::default(),
+            files: Default::default(),
             broken_copy_reports: Throttle::new(1, Duration::from_secs(60)),
             // The planner reads the settings when it resumes, which is after this.
             settings_read_at: Mutex::new(Instant::now()),

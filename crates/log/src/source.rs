@@ -294,7 +294,8 @@ impl Source for LogSource {
             Ok(StreamEnd { offset, is_final })
         };
         let ends = streams.iter().zip(ends).map(end).collect();
-        Ok(Ends { stream_count: floors.slot_count().max(reported.len() as u32), ends, receivers })
+        let stream_count = floors.slot_count().max(reported.len() as u32);
+        Ok(Ends { stream_count, ends, receivers, has_map: false })
     }
 
     async fn ping(&self) -> Result<(), SourceError> {

@@ -9,7 +9,8 @@
 //! the reach is 10, and windows have owned the others up to 90. Its positions 20 to 100 are then
 //! [`reopened`](etg_core::StreamPlan::reopened): their errors are still output, but the other streams are not read so far back again.
 
-use etg_stream::{Framing, Offset, Position, StreamEnd, StreamId};
+use etg_core::StreamState;
+use etg_stream::{Framing, Position, StreamEnd, StreamId};
 
 use super::state::Planner;
 
@@ -20,9 +21,19 @@ impl Planner {
         ended.map(|(stream, _)| stream).collect()
     }
 
-    /// The furthest that any cut has found `stream` to reach.
-    pub fn furthest_offset(&self, stream: StreamId) -> Offset {
-        self.ends.get(stream.index()).map_or(0, |it| it.furthest.offset)
+    /// What it knows of each stream.
+    pub fn stream_states(&self) -> Vec<StreamState> {
+        let progress = |stream: usize| {
+            let planned = self.stored.as_ref().and_then(|it| it.streams.get(stream));
+            let furthest = self.ends[stream].furthest;
+            StreamState {
+                needed_from: planned.map_or(0, |it| it.needed_from.offset),
+                indexed: self.histories[stream].cursor,
+                furthest,
+                is_caught_up: self.intervals[stream].covered >= furthest,
+            }
+        };
+        (0..self.ends.len()).map(progress).collect()
     }
 
     /// Whether `stream` has ended before `end`.

@@ -1,25 +1,29 @@
 //! Streams as the files of a folder, which may rotate.
 //!
-//! The [`FileMap`] in the store says which files make up each stream. A collector that is asked for the streams' ends looks at the
-//! folder (`listing`), finds the known files in it (`locating`), and revises the map if they have rotated (`revising`). Any other
-//! node fetches the map when a read fails (`tracking`). The planner knows only the streams' offsets, which jump between two files.
+//! The [`FileMap`] in the store says which files make up each stream. A collector that the leader asks for the streams' ends
+//! (`following`) lists the folder (`listing`), examines its files (`facts`), tells which known file each is (`recognising`), and
+//! accounts for all their bytes (`account`). If that changes the map, the leader stores the new revision. Any other node fetches the
+//! map when a read fails (`tracking`). The planner knows only the streams' offsets, which jump between two files.
 
-mod absence;
+mod account;
+mod anchors;
 mod content;
 mod copies;
+mod ending;
+mod facts;
 mod first_time;
+mod following;
 mod generations;
 mod inventory;
 mod listing;
-mod locating;
 mod naming;
 mod reader;
-mod returning;
-mod revising;
+mod recognising;
 mod tracking;
 mod view;
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -33,9 +37,9 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 
 pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
+use self::ending::Names;
+pub use self::following::{Followed, PackedMap, Query};
 pub use self::inventory::{Holding, Inventory};
-use self::listing::Entry;
-use self::locating::Located;
 pub use self::naming::{Naming, rank_in, uncompressed};
 use self::reader::FileReader;
 pub use self::tracking::{Catalog, FileSet};
@@ -55,9 +59,6 @@ const CATCH_UP_INTERVAL: Duration = Duration::from_millis(25);
 const UNFINISHED_FOR_MAX: Duration = Duration::from_secs(15);
 /// A folder that is changing is looked at so many times in a row.
 const LOOKS_MAX: u32 = 16;
-/// While a file is being copied, one query for the ends looks this often and for this long whether it has been truncated.
-const TRUNCATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
-const TRUNCATION_WAIT_MAX: Duration = Duration::from_millis(500);
 
 /// A folder with the files of the streams. Files are opened anew for each request, so that a
 /// replacement is noticed. They are read on the caller's thread, as they are nearly always in the
@@ -66,7 +67,7 @@ pub struct Files {
     folder: PathBuf,
     set: FileSet,
     follow: bool,
-    /// Set in a collector that follows the files, and so stores their rotations.
+    /// Set in a collector that follows the files, and so tells the leader of their rotations.
     ending: Option<Ending>,
     tracker: Arc<tokio::sync::Mutex<Tracker>>,
     /// What the last look has found.
@@ -79,17 +80,24 @@ pub struct Files {
 }
 
 impl Files {
-    /// The names of the files in `folder` that are read, in their order.
+    /// The names of the files in `folder` that are read, in their order. Of several links to a file, one counts.
     pub fn list(folder: &Path, naming: &Naming) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
+        let mut links = BTreeMap::<_, Vec<_>>::new();
         for entry in fs::read_dir(folder)? {
             let entry = entry?;
             let name = entry.file_name();
-            if naming.matches(&name.to_string_lossy()) && entry.path().is_file() {
+            if naming.matches(&name.to_string_lossy())
+                && let Some(file) = fs::metadata(entry.path()).ok().filter(fs::Metadata::is_file)
+            {
                 let not_text = |name| io::Error::other(format!("rename {name:?}: it is not UTF-8"));
-                names.push(name.into_string().map_err(not_text)?);
+                let name = name.into_string().map_err(not_text)?;
+                let is_rotated = naming.rotation(&name, |it| folder.join(it).exists()).is_some();
+                let link = (is_rotated, entry.path().is_symlink(), name);
+                links.entry((file.dev(), file.ino())).or_default().push(link);
             }
         }
+        let mut names =
+            Vec::from_iter(links.into_values().filter_map(|it| Some(it.into_iter().min()?.2)));
         names.sort();
         Ok(names)
     }
@@ -107,49 +115,75 @@ impl Files {
         Self { folder: folder.into(), set, follow, ending: None, tracker, view, ends, suspects }
     }
 
-    /// Makes it store the rotations that it finds, if it follows the files. All streams end once `ending` is due.
+    /// Makes it tell the leader of the rotations that it finds, if it follows the files. All streams end once `ending` is due.
     #[must_use]
     pub fn recording(self, ending: Ending) -> Self {
         Self { ending: self.follow.then_some(ending), ..self }
     }
 
-    /// Makes it [adopt](Self::adopt) no rotation, truncation or new file, although it follows the files.
+    /// Makes it [accept](Self::check_fits) no rotation, truncation or new file, although it follows the files.
     #[must_use]
     pub fn without_new_files(self) -> Self {
         let tracker = Arc::new(Tracker::new(&self.folder, self.set.clone(), false).into());
         Self { tracker, ..self }
     }
 
-    /// Fails unless the folder fits the store. If it `stores`, the folder becomes the one whose rotations are followed.
-    pub async fn adopt(&self, stores: bool) -> Result<(), SourceError> {
-        self.look(Purpose::Adopt { stores }, true).await.map(drop)
+    /// Fails unless the folder fits the store.
+    pub async fn check_fits(&self) -> Result<(), SourceError> {
+        self.look(Purpose::Fit).await.map(drop)
+    }
+
+    /// Stores the first map, unless there is one. Otherwise the leader revises it, but if this `resets`, it records that the files
+    /// are in this folder alone.
+    pub async fn adopt(&self, resets: bool) -> Result<(), SourceError> {
+        let Some(catalog) = &self.set.catalog else { return Ok(()) };
+        let folder_inode = fs::metadata(&self.folder)?.ino();
+        match catalog.newest(0).await? {
+            None => {
+                let view = self.look(Purpose::Fit).await?;
+                if view.is_revised && view.map.revision == 1 {
+                    catalog.propose(&view.map).await
+                } else {
+                    Ok(())
+                }
+            }
+            Some(map) if resets && (map.has_copies || map.folder_inode != folder_inode) => {
+                let (revision, has_copies) = (map.revision + 1, false);
+                let compressed =
+                    map.compressed.clone().filter(|_| map.folder_inode == folder_inode);
+                catalog
+                    .propose(&FileMap { revision, folder_inode, has_copies, compressed, ..map })
+                    .await
+            }
+            Some(_) => Ok(()),
+        }
     }
 
     /// The files as a cluster would find them now.
     pub async fn inventory(&self) -> Result<Inventory, SourceError> {
-        self.look(Purpose::Preview, true).await.map(Inventory)
+        self.look(Purpose::Preview).await.map(Inventory)
     }
 
     /// The files as far as a cluster has recorded them.
     pub async fn stored_inventory(&self) -> Result<Inventory, SourceError> {
-        self.look(Purpose::Read, true).await.map(Inventory)
+        self.look(Purpose::Inspect).await.map(Inventory)
     }
 
     /// Whether none of the streams will grow again.
     pub async fn have_ended(&self) -> Result<bool, SourceError> {
-        Ok(self.finality(&*self.look(Purpose::Read, false).await?).iter().all(|&it| it))
+        Ok(self.finality(&*self.look(Purpose::Inspect).await?).iter().all(|&it| it))
     }
 
-    async fn look(&self, purpose: Purpose, in_doubt: bool) -> Result<Arc<View>, SourceError> {
+    async fn look(&self, purpose: Purpose) -> Result<Arc<View>, SourceError> {
         let mut tracker = self.tracker.clone().lock_owned().await;
         let looking = async move {
-            let mut looked = tracker.look(purpose, in_doubt).await;
+            let mut looked = tracker.look(&purpose).await;
             for _ in 1..LOOKS_MAX {
                 if !matches!(&looked, Err(LookError::Folder(it)) if it.kind() == io::ErrorKind::Interrupted)
                 {
                     break;
                 }
-                looked = tracker.look(purpose, in_doubt).await;
+                looked = tracker.look(&purpose).await;
             }
             (looked, tracker)
         };
@@ -167,7 +201,7 @@ impl Files {
             LookError::Source(error) => error,
         })?);
         // Blocks are made only under a map that is stored.
-        if purpose != Purpose::Preview && !view.awaits_truncation {
+        if !view.is_revised {
             *self.view.lock().unwrap() = Some(view.clone());
         }
         Ok(view)
@@ -176,64 +210,103 @@ impl Files {
     async fn last_view(&self) -> Result<Arc<View>, SourceError> {
         let last = self.view.lock().unwrap().clone();
         match last {
-            Some(view) if view.has_unrecorded_truncation() => self.look(Purpose::Read, true).await,
             Some(view) => Ok(view),
-            None => self.look(Purpose::Read, false).await,
+            None => self.look(Purpose::Read { in_doubt: false }).await,
         }
     }
 
-    /// A view from which the streams' ends may be reported.
-    async fn settled_view(&self) -> Result<Arc<View>, SourceError> {
-        let purpose = if self.ending.is_some() { Purpose::Follow } else { Purpose::Read };
-        let started = Instant::now();
-        loop {
-            let view = self.look(purpose, false).await?;
-            if !view.awaits_truncation {
-                return Ok(view);
-            } else if started.elapsed() >= TRUNCATION_WAIT_MAX {
-                return Err(SourceError::Election(
-                    "a file was copied, and may be truncated next".into(),
-                ));
-            }
-            sleep(TRUNCATION_POLL_INTERVAL).await;
-        }
-    }
-
-    /// For each stream, whether it has ended. One whose name has left the folder cannot get a `.done` file, and ends with the last of the others.
+    /// For each stream, whether it has ended.
     fn finality(&self, view: &View) -> Vec<bool> {
-        let naming = &self.set.naming;
-        let has_ended = |chain: &FileChain| {
-            let entry = view.open_file(chain).map(|it| &it.entry);
-            let is_done = |name: &str| naming.pattern().is_none() && view.listing.is_done(name);
-            let is_done = is_done(&chain.name)
-                || self.set.is_timed && entry.is_some_and(|it| is_done(&it.name));
-            let is_quiet =
-                |it: &Entry| it.idle_time() >= listing::IDLE_MIN && !naming.matches(&it.name);
-            let has_left =
-                !view.listing.entries.contains_key(&chain.name) && entry.is_none_or(is_quiet);
-            let is_abandoned =
-                view.is_home && self.set.is_timed && (has_left || !naming.matches(&chain.name));
-            (is_done || !is_abandoned).then_some(is_done || !self.follow)
-        };
-        let ended = Vec::from_iter(view.map.streams.iter().map(has_ended));
-        let have_all_ended =
-            !self.follow || ended.contains(&Some(true)) && !ended.contains(&Some(false));
-        ended.into_iter().map(|it| it.unwrap_or(have_all_ended)).collect()
+        if !self.follow {
+            return vec![true; view.map.streams.len()];
+        }
+        let FileSet { names, naming, is_timed, .. } = &self.set;
+        let streams = view.map.streams.iter().map(|chain| {
+            let open = chain.open_extent().and_then(|it| view.holder(it.1));
+            (chain, open.map(|it| &*it.entry.name))
+        });
+        let names = Names { naming, first: names, listing: &view.listing };
+        names.finality(streams, &view.progress, view.is_home && *is_timed)
     }
 
-    async fn end(&self, view: &View, stream: StreamId) -> Result<Offset, SourceError> {
+    /// Where `streams` end in `view`. They all have ended if they are `stopped`. The view may be `accounted`, and then has a file
+    /// for each open extent unless that is awaited.
+    async fn ends_in(
+        &self,
+        view: &View,
+        streams: &[StreamId],
+        (is_stopped, is_accounted): (bool, bool),
+    ) -> Result<Ends, SourceError> {
+        let is_unrecorded = self.set.catalog.is_none()
+            || self.ending.is_some() && !view.is_home && (is_accounted || view.map.revision == 0);
+        if self.follow
+            && is_unrecorded
+            && let Some(name) = self.new_file(view)
+        {
+            return Err(Change::NewFile(name).into());
+        }
+        let finality = self.finality(view);
+        let end = async |stream: StreamId| {
+            // The leader may know of streams that the map here has yet to get.
+            if !is_accounted && self.revises(view) && stream.index() >= finality.len() {
+                return Ok(StreamEnd::default());
+            }
+            let is_final = is_stopped || finality.get(stream.index()) == Some(&true);
+            match self.end(view, stream, is_final).await {
+                Err(_)
+                    if !is_accounted
+                        && let Some(offset) = self.end_if_passed_over(view, stream) =>
+                {
+                    Ok(StreamEnd::at(offset))
+                }
+                offset => Ok(StreamEnd { offset: offset?, is_final }),
+            }
+        };
+        let ends = join_all(Vec::from_iter(streams.iter().map(|&it| end(it)))).await;
+        let (stream_count, has_map) =
+            (view.map.streams.len() as u32, self.ending.is_some() && view.map.revision > 0);
+        Ok(Ends { stream_count, ends, receivers: Vec::new(), has_map })
+    }
+
+    /// Whether this node tells the leader of the rotations in `view`.
+    fn revises(&self, view: &View) -> bool {
+        self.ending.is_some() && view.is_home
+    }
+
+    /// An offset that `stream` has reached, if the next revision will close its open file and go on. That is then no outage.
+    fn end_if_passed_over(&self, view: &View, stream: StreamId) -> Option<Offset> {
+        let (chain, progress) = (view.chain(stream).ok()?, view.progress.get(stream.index())?);
+        let (extent, id) = chain.open_extent()?;
+        let file = &view.map.files[&id];
+        let is_awaited = view::has_no_successor(chain, file, &view.listing)
+            && (file.checksums().next().is_none() || account::is_needed(file, &extent, progress));
+        (self.revises(view) && self.set.is_timed && !is_awaited).then_some(extent.offset)
+    }
+
+    async fn end(
+        &self,
+        view: &View,
+        stream: StreamId,
+        is_final: bool,
+    ) -> Result<Offset, SourceError> {
         let chain = view.chain(stream)?;
         let Some((extent, id)) = chain.open_extent() else {
             return Ok(chain.next_offset().expect("no extent is open"));
         };
-        let Located { entry, .. } = view.located(chain, id)?;
-        // Without a sample, a truncation of the file could not be told from its growth.
-        let is_unsampled =
-            self.ending.is_some() && view.is_home && view.map.files[&id].samples.is_empty();
-        let offset = if is_unsampled { extent.offset } else { extent.offset_of(entry.length) };
+        let seen = view.holder(id).ok_or_else(|| view.absence(chain, id))?;
+        if seen.facts.is_unreadable {
+            return Err(io::Error::from(io::ErrorKind::PermissionDenied).into());
+        }
+        // Half a first span could not be told from that of another file, should this one be truncated.
+        let known = match self.revises(view) {
+            true => seen.facts.head.as_ref().map_or(0, |_| seen.facts.settled),
+            false => seen.facts.length,
+        };
+        let length = if is_final { seen.entry.length } else { seen.entry.length.min(known) };
+        let offset = extent.offset_of(length);
         let (_, synced) = self.note_end(stream, offset);
         if self.follow {
-            synced.up_to(&entry.path, offset).await;
+            synced.up_to(&seen.entry.path, offset).await;
         }
         Ok(offset)
     }
@@ -249,11 +322,17 @@ impl Files {
     fn new_file(&self, view: &View) -> Option<String> {
         let mut entries = view.listing.entries.values();
         let new = entries.find(|it| {
-            it.later_length > 0
+            it.length > 0
                 && self.set.naming.matches(&it.name)
                 && !self.set.names.contains(&it.name)
+                && view.found.holders.values().all(|held| held.seen.entry.key() != it.key())
         });
         new.map(|it| it.name.clone())
+    }
+
+    /// Whether all streams are to end. Ask this first, as a length that was taken before could miss the last write.
+    fn is_stopped(&self) -> io::Result<bool> {
+        self.ending.as_ref().map_or(Ok(false), Ending::is_due)
     }
 
     fn has_ended(&self, chain: &FileChain) -> io::Result<bool> {
@@ -276,13 +355,17 @@ impl Files {
     }
 
     async fn reader(&self, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
-        let mut reader = self.reader_in(&*self.last_view().await?, interval);
+        let view = self.last_view().await?;
+        let mut reader = match self.may_lack_anchor(&view, interval) {
+            true => Err(SourceError::BeyondEnd),
+            false => self.reader_in(&view, interval),
+        };
         // The files may have rotated since the last look, and may do so again during the next.
         for _ in 0..2 {
             if reader.is_ok() {
                 return reader;
             }
-            reader = self.reader_in(&*self.look(Purpose::Read, true).await?, interval);
+            reader = self.reader_in(&*self.look(Purpose::Read { in_doubt: true }).await?, interval);
         }
         for _ in 0..CATCH_UP_LOOKS {
             if !matches!(reader, Err(SourceError::BeyondEnd)) {
@@ -296,6 +379,17 @@ impl Files {
             }
         }
         reader
+    }
+
+    /// Whether `interval` is of an open file that has no anchor in `view`. Only the newest map then tells whether that was truncated.
+    fn may_lack_anchor(&self, view: &View, Interval { stream, from, until }: &Interval) -> bool {
+        let open = view.chain(*stream).ok().and_then(FileChain::open_extent);
+        self.revises(view)
+            && self.set.is_timed
+            && until.offset > from.offset
+            && open.is_some_and(|(extent, id)| {
+                extent.offset <= from.offset && view.map.files[&id].anchors.is_empty()
+            })
     }
 
     fn reader_in(&self, view: &View, interval: &Interval) -> Result<Box<dyn Reader>, SourceError> {
@@ -318,27 +412,20 @@ impl Files {
             return Ok(Box::new(FixedReader::new(from, bytes.unwrap_or_default())));
         };
         let may_truncate = view.is_home && self.set.is_timed;
-        if is_empty && !view.found.files.contains_key(&id) && (may_truncate || extent.end.is_some())
-        {
+        let is_held = view.holder(id).is_some();
+        let is_passed =
+            is_empty || extent.end.is_some_and(|it| extent.offset_of(it) <= from.offset);
+        if is_passed && !is_held && (may_truncate || extent.end.is_some()) {
             return nothing();
         }
-        // No end is reported of a file without samples, so this map is outdated.
-        if may_truncate
-            && self.ending.is_some()
-            && !is_empty
-            && extent.end.is_none()
-            && view.map.files[&id].samples.is_empty()
-        {
-            return Err(SourceError::BeyondEnd);
-        }
         let (file, length) = view.open(stream, from.offset)?;
-        let is_intact = view.found.files[&id].is_intact;
-        let guard = (may_truncate && is_intact)
-            .then(|| (view.map.files[&id].samples.clone(), Instant::now()));
+        let facts = &view.source_of(id, extent.byte_at(from.offset)).expect("it is open").facts;
+        let guard = facts.first_span.as_ref().or(facts.head.as_ref()).filter(|_| may_truncate);
+        let guard = guard.map(|it| (it.clone(), Instant::now()));
         let size = extent.offset_of(length);
-        let end = extent
-            .end
-            .map(|it| extent.offset_of(if extent.has_vanished { it.max(length) } else { it }));
+        let end = extent.end.map(|it| {
+            extent.offset_of(if extent.has_vanished && is_held { it.max(length) } else { it })
+        });
         let reader = FileReader {
             file,
             next: from.offset,
@@ -347,7 +434,10 @@ impl Files {
         };
         let longest = if end.is_none() { self.note_end(stream, size).0 } else { Offset::MAX };
         if size < from.offset || end.is_some() && size < reader.end {
-            return Err(if size < longest { Change::Shrunk } else { Change::Short }.into());
+            return Err(match is_held && !view.found.truncated.contains_key(&id) {
+                true => if size < longest { Change::Shrunk } else { Change::Short }.into(),
+                false => view.absence(chain, id),
+            });
         }
         if reader.cursor(0)?.check != from.check || end.is_some_and(|it| it < from.offset) {
             return Err(Change::Replaced.into());
@@ -366,23 +456,32 @@ impl Source for Files {
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
-        // The file first, as a length that was taken before it could miss the last write.
-        let is_stopped = self.ending.as_ref().map_or(Ok(false), Ending::is_due)?;
-        let view = self.settled_view().await?;
-        let is_unrecorded = self.set.catalog.is_none() || self.ending.is_some() && !view.is_home;
-        if self.follow
-            && is_unrecorded
-            && let Some(name) = self.new_file(&view)
-        {
-            return Err(Change::NewFile(name).into());
+        let is_stopped = self.is_stopped()?;
+        let view = self.look(Purpose::Read { in_doubt: false }).await?;
+        self.ends_in(&view, streams, (is_stopped, false)).await
+    }
+
+    async fn follow(&self, streams: &[StreamId], query: Query) -> Result<Followed, SourceError> {
+        if self.ending.is_none() {
+            return self.ends(streams).await.map(Followed::Ends);
         }
-        let finality = self.finality(&view);
-        let end = async |stream: StreamId| {
-            let offset = self.end(&view, stream).await?;
-            Ok(StreamEnd { offset, is_final: is_stopped || finality[stream.index()] })
-        };
-        let ends = join_all(Vec::from_iter(streams.iter().map(|&it| end(it)))).await;
-        Ok(Ends { stream_count: view.map.streams.len() as u32, ends, receivers: Vec::new() })
+        let (is_over, revision) = (self.is_stopped()?, query.revision);
+        let view = self.look(Purpose::Follow { query: Arc::new(query), is_over }).await?;
+        if view.map.revision != revision + u64::from(view.is_revised) {
+            return Ok(Followed::Outdated);
+        } else if view.is_undecided() {
+            return Ok(Followed::Undecided);
+        }
+        let ends = self.ends_in(&view, streams, (is_over, true)).await?;
+        if !view.is_revised {
+            return Ok(Followed::Ends(ends));
+        }
+        join_all(Vec::from_iter(
+            view.newly_closed()
+                .map(async |it| Synced::default().up_to(&it.entry.path, it.facts.length).await),
+        ))
+        .await;
+        Ok(Followed::Revised(ends, PackedMap::of(&view.map), view.losses.clone()))
     }
 
     async fn file_end(&self, interval: &Interval) -> Result<Option<FileEnd>, SourceError> {
@@ -408,6 +507,10 @@ impl Source for Files {
         until: Offset,
     ) -> Result<(), SourceError> {
         let view = self.view.lock().unwrap().clone().unwrap_or_default();
+        let extent = view.chain(stream)?.extent_at(from.offset);
+        if extent.is_some_and(|it| it.end.is_some_and(|end| end <= it.byte_at(from.offset))) {
+            return Ok(());
+        }
         let StreamFile { file, extent } = view.open(stream, from.offset)?.0;
         let (records, from) =
             (RecordFile::new(file)?, Cursor { offset: extent.byte_at(from.offset), ..from });

@@ -18,6 +18,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
+use crate::files::{Followed, Query};
 use crate::stream_file::StreamFile;
 
 /// A set of append-only streams that can be read again.
@@ -36,6 +37,11 @@ pub trait Source: Send + Sync {
     /// that existed by then must be counted. An answer that may be stale must be an error instead.
     /// So must the end of a stream that cannot be written, as its producers may be waiting.
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError>;
+
+    /// As [`Self::ends`], for a leader that keeps the map of files. Only a source whose ends [have one](Ends::has_map) is asked so.
+    async fn follow(&self, streams: &[StreamId], _query: Query) -> Result<Followed, SourceError> {
+        self.ends(streams).await.map(Followed::Ends)
+    }
 
     /// Says that time passes by [`Self::ends`], which must then also fail while producers may be stuck at a server that the streams
     /// themselves can do without.
@@ -148,6 +154,9 @@ pub struct Ends {
     pub ends: Vec<Result<StreamEnd, SourceError>>,
     /// In a log of requests, the newest report of each receiver, as read after the call began.
     pub receivers: Vec<ReceiverReport>,
+    /// The streams are files that may rotate. No cut may be made of these ends, as only [`Source::follow`] finds new files.
+    #[serde(default)]
+    pub has_map: bool,
 }
 etg_core::growable!(Ends);
 

@@ -50,5 +50,13 @@ pub fn input_warnings(
             several(count, "line")
         )
     });
-    without_spans.into_iter().chain(skipped).chain(ambiguous).collect()
+    let truncated = named(&|it| it.truncations > 0).map(|streams| {
+        let count = totals.clone().map(|it| it.truncations).fold(0, u64::saturating_add);
+        format!(
+            "Lines of {streams} may have been lost {}, as a file was truncated, deleted or compressed before it was \
+             known to be read. The traces nearby are marked near_gap, and the leader's log names the files.",
+            several(count, "time")
+        )
+    });
+    without_spans.into_iter().chain(skipped).chain(ambiguous).chain(truncated).collect()
 }

@@ -211,7 +211,7 @@ impl Node for Monitored {
     async fn call(&self, call: Call) -> Result<Answer, CallError> {
         let counts = &self.monitor.calls[match call {
             Call::Report { is_brief } => return Ok(self.monitor.report(is_brief)),
-            Call::Ends(_) => 0,
+            Call::Ends(_) | Call::Follow(..) => 0,
             Call::Index(_) => 1,
             Call::ListSpans(_)
             | Call::CountSpans(_)

@@ -146,20 +146,20 @@ impl Starts {
                 let byte = holding.extent.byte_at(start.offset).min(holding.bytes().end);
                 Place { position: start.position.0, offset: before_checksum(byte) }
             });
-            let row = Row { stream: holding.name().into(), needed_from, repair_from };
-            // A renamed file that has grown again has several extents.
-            match rows.iter_mut().find(|it| it.stream == row.stream) {
-                Some(other) if row.needed_from.offset < other.needed_from.offset => *other = row,
-                Some(_) => {}
-                None => rows.push(row),
+            for row in holding.names().map(|it| Row { stream: it.into(), needed_from, repair_from })
+            {
+                // A renamed file that has grown again has several extents.
+                match rows.iter_mut().find(|it| it.stream == row.stream) {
+                    Some(other) if row.needed_from.offset < other.needed_from.offset => {
+                        *other = row
+                    }
+                    Some(_) => {}
+                    None => rows.push(row),
+                }
             }
         }
         let (needed_from, repair_from) = Default::default();
-        rows.extend(files.awaited().iter().map(|it| Row {
-            stream: it.clone(),
-            needed_from,
-            repair_from,
-        }));
+        rows.extend(files.awaited().map(|it| Row { stream: it.into(), needed_from, repair_from }));
         rows
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use async_trait::async_trait;
-use etg_core::{FileMap, StreamPlan};
+use etg_core::{FileMap, StreamState};
 use etg_source::{Catalog, FileSet, Files, Naming, SourceError};
 use etg_store::{Manifest, Store, StoreError};
 
@@ -54,6 +54,10 @@ impl FromStr for Folder {
         } else if is_pattern(folder) {
             Err(format!(
                 "a pattern is for the names of the files in one folder, and {folder} is no folder"
+            ))
+        } else if name.contains("[^") {
+            Err(format!(
+                "in the pattern {name}, write [!..] for the characters that must not match"
             ))
         } else if name.contains(['*', '?', '[']) {
             Ok(Self {
@@ -151,8 +155,8 @@ impl Catalog for StoredMaps {
         self.0.propose_file_map(map).await.map_err(unavailable)
     }
 
-    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
+    async fn planned(&self) -> Result<Vec<StreamState>, SourceError> {
         let plan = self.0.latest_plan().await.map_err(unavailable)?;
-        Ok(plan.map(|it| it.streams.clone()).unwrap_or_default())
+        Ok(plan.iter().flat_map(|it| &it.streams).map(StreamState::of_plan).collect())
     }
 }

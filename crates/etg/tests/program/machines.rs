@@ -4,7 +4,7 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::harness::{Process, Traffic, World, padding, span, wait_for};
+use crate::harness::{Process, Traffic, World, linger, padding, span, wait_for};
 
 /// A loopback address of its own for each cluster, so that ports can be fixed.
 struct Site {
@@ -186,6 +186,34 @@ fn the_rotation_of_copies_on_several_machines_halts_the_work() {
     write("b");
     let halt = assemblers[0].fails();
     assert!(halt.contains("copies on several machines"), "{halt}");
+}
+
+#[test]
+fn a_machine_that_returns_with_an_empty_copy_doubles_no_span() {
+    let site = Site::new(1);
+    site.configure("'{host}:{7400..7401}'", "reach-time = '1s'");
+    site.etg("init").succeeds();
+    fs::create_dir(site.world.path("copy")).unwrap();
+    let (own, copy) = (site.world.stream(0), site.world.path("copy/s00.log"));
+    let first = span("a", 1, "op", "error=1");
+    [&own, &copy].into_iter().for_each(|it| fs::write(it, &first).unwrap());
+    let lost = site.node("collector", 7400, "");
+    let staying = site.node("collector", 7401, "--streams copy");
+    let [mut leader, standby] = site.assemblers();
+    site.world.await_traces(&mut leader, 1);
+    drop(lost);
+    fs::write(&own, "").unwrap();
+    let returned = site.node("collector", 7400, "");
+    linger(4);
+    for file in [&copy, &own] {
+        fs::write(file.with_extension("new"), first.clone() + &span("b", 1, "op", "error=1"))
+            .unwrap();
+        fs::rename(file.with_extension("new"), file).unwrap();
+    }
+    site.world.await_traces(&mut leader, 2);
+    fs::write(site.world.path("copy/s00.log.done"), "").unwrap();
+    site.assert_completes([returned, staying, leader, standby]);
+    assert_eq!(site.world.json("status")["counts"]["spans"], 2);
 }
 
 #[test]

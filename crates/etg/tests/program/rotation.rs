@@ -203,6 +203,8 @@ fn a_truncation_marks_the_traces_within_a_reach_of_it_and_no_others() {
     world.append(0, failing(4));
     world.await_traces(&mut up, 4);
     assert_eq!(marked(&world), ["2", "3"].map(String::from).into());
+    let warnings = world.json("status")["warnings"].to_string();
+    assert!(warnings.contains("stream s00.log may have been lost 1 time"), "{warnings}");
 }
 
 /// The writer's offset stays where it was, so the file then begins with a hole.
@@ -234,7 +236,7 @@ fn a_file_that_is_gone_and_no_longer_needed_holds_nothing_up() {
     world.kill_everything();
     let mut up = world.up_live(IN_TIME);
     world.append(1, failing(3));
-    world.end_stream(1);
+    world.end_streams();
     up.succeeds();
     assert_has_once(&world, 1..=3);
     assert!(marked(&world).is_empty());
@@ -354,12 +356,30 @@ fn a_followed_pattern_takes_in_new_files_in_few_streams_and_ends_only_by_its_sto
 }
 
 #[test]
+fn a_file_with_several_links_is_read_once_and_is_needed_under_each_name() {
+    let world = World::new(1);
+    std::os::unix::fs::symlink("s00.log", file(&world, "current.log")).unwrap();
+    fs::hard_link(world.stream(0), file(&world, "s00.log.20250131")).unwrap();
+    let mut up = world.up_live(IN_TIME);
+    world.append(0, failing(1));
+    world.await_traces(&mut up, 1);
+    assert_eq!(
+        needed(&world),
+        ["current.log", "s00.log", "s00.log.20250131"].map(String::from).into()
+    );
+    world.end_streams();
+    up.succeeds();
+    assert_has_once(&world, 1..=1);
+}
+
+#[test]
 fn a_mistake_in_a_pattern_is_named() {
     let world = World::new(0);
     append(&world, "a.json", failing(1));
     for (streams, naming) in [
         ("streams/*.jsno --follow --reach-time 1s", "matches *.jsno; it has files such as a.json"),
         ("streams/[a.json", "the pattern [a.json is wrong"),
+        ("streams/[^a]*.json", "write [!..]"),
         ("stream*/a.json", "stream*/ is no folder"),
         ("nowhere/*.json", "cannot read nowhere"),
         ("streams/a.json", "'streams/a*.json'"),

@@ -3,7 +3,7 @@
 //! Each collector names the [copy](CopyId) that it reads in its answers to probes, and one collector is asked for each copy.
 //! So collectors that share a folder get no further call, however many they are. Nor does a suspect.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_stream::{StreamEnd, StreamId};
 use futures::future::join_all;
@@ -16,6 +16,24 @@ impl Collectors {
     /// Whether the streams are files, and the reach is in time. With a reach in lines it does not matter when a copy gets a span.
     pub fn must_compare_copies(&self) -> bool {
         !self.peers.share_their_streams && self.manifest.settings.bounds.reach.millis.is_some()
+    }
+
+    /// Whether some collector reads another copy of the files than this `one`, and says so now. Those that have never named
+    /// their copies are asked too if it `is_thorough`.
+    pub async fn has_other_copy(&self, one: CopyId, is_thorough: bool) -> bool {
+        let mut asked = BTreeSet::from([one]);
+        let nodes = (0..self.peers.count()).filter(|&node| {
+            !self.peers.is_suspect(node)
+                && self.peers.copy_of(node).map_or(is_thorough, |it| asked.insert(it))
+        });
+        let probes = Vec::from_iter(nodes.map(|node| async move {
+            let health = self.peers.probe(node).await;
+            if health.is_none() {
+                self.peers.suspect(node, "it is silent or stuck");
+            }
+            health
+        }));
+        join_all(probes).await.into_iter().flatten().any(|it| it.copy != one)
     }
 
     /// Where each copy of `streams` ends, if there are several, and whether none is missing. The streams are of one group.

@@ -136,7 +136,12 @@ impl Source for Texts {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let end = |&stream| Ok(StreamEnd { offset: text(stream)?.len() as u64, is_final: true });
-        Ok(Ends { stream_count: 2, ends: streams.iter().map(end).collect(), receivers: Vec::new() })
+        Ok(Ends {
+            stream_count: 2,
+            ends: streams.iter().map(end).collect(),
+            receivers: Vec::new(),
+            has_map: false,
+        })
     }
 
     fn open<'a>(&'a self, intervals: &'a [Interval], _: usize) -> Readers<'a> {

@@ -101,6 +101,7 @@ impl Source for Files {
             stream_count: self.sim.scenario.layout.streams as u32,
             ends,
             receivers: Vec::new(),
+            has_map: false,
         })
     }
 

@@ -124,7 +124,7 @@ impl Source for Topic {
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let stream_count = self.sim.scenario.world.streams_at(self.sim.now()) as u32;
         let ends = join_all(streams.iter().map(|stream| self.end(stream.index()))).await;
-        Ok(Ends { stream_count, ends, receivers: Vec::new() })
+        Ok(Ends { stream_count, ends, receivers: Vec::new(), has_map: false })
     }
 
     async fn ping(&self) -> Result<(), SourceError> {

@@ -1,29 +1,41 @@
 //! Collectors, a store, and as much of a planner as it takes to read each stream from its cursor on.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use async_trait::async_trait;
-use etg_core::{Block, FileMap, IndexRequest, RestartPoint, Stop, StreamPlan};
-use etg_source::{BlockReader, Catalog, Ending, FileSet, Files, ReaderLimits, SourceError};
-use etg_span::{Format, Rules, Secret};
+use etg_core::{Block, FileMap, IndexRequest, Stop, StreamState};
+use etg_source::{
+    BlockReader, Catalog, Ending, FileSet, Files, Followed, Inventory, PackedMap, Query,
+    ReaderLimits, SourceError,
+};
+use etg_span::{Rules, Secret};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use tempfile::TempDir;
 
-use super::writers::{Rotation, Writers};
-
-const COLLECTORS: usize = 3;
+pub const COLLECTORS: usize = 3;
 /// So many of a stream's last blocks are needed.
 const LOOKBACK_BLOCKS: usize = 3;
 
-/// The store, and the writers, who go on while a request to it is under way.
-struct World(Mutex<(Writers, Option<FileMap>, Vec<StreamPlan>)>);
+/// The programs that change the files.
+pub trait Actors: Send + 'static {
+    fn random(&mut self) -> &mut fastrand::Rng;
 
-impl World {
-    fn after_a_while(&self) -> MutexGuard<'_, (Writers, Option<FileMap>, Vec<StreamPlan>)> {
+    /// Does a few things.
+    fn act(&mut self);
+
+    /// Finishes all that takes several steps, as the time between those is short.
+    fn finish_steps(&mut self);
+}
+
+/// The store, and the actors, who go on while a request to it is under way.
+struct World<A>(Mutex<(A, Option<FileMap>, Vec<StreamState>)>);
+
+impl<A: Actors> World<A> {
+    fn after_a_while(&self) -> MutexGuard<'_, (A, Option<FileMap>, Vec<StreamState>)> {
         let mut world = self.0.lock().unwrap();
-        if world.0.random.u8(..3) == 0 {
+        if world.0.random().u8(..3) == 0 {
             world.0.act();
         }
         world
@@ -31,7 +43,7 @@ impl World {
 }
 
 #[async_trait]
-impl Catalog for World {
+impl<A: Actors> Catalog for World<A> {
     async fn newest(&self, known: u64) -> Result<Option<FileMap>, SourceError> {
         Ok(self.after_a_while().1.clone().filter(|it| it.revision > known))
     }
@@ -46,7 +58,7 @@ impl Catalog for World {
         Ok(())
     }
 
-    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
+    async fn planned(&self) -> Result<Vec<StreamState>, SourceError> {
         Ok(self.after_a_while().2.clone())
     }
 }
@@ -56,61 +68,70 @@ impl Catalog for World {
 struct Progress {
     cursor: Cursor,
     end: StreamEnd,
+    /// Up to here, all that lies beyond the cursor is half a line or record.
+    examined: StreamEnd,
     /// Each block with the numbers of its traces.
     blocks: Vec<(Block, Vec<u32>)>,
+    /// So many of the first have left the lookback by their age.
+    expired: usize,
 }
 
 impl Progress {
     fn needed_blocks(&self) -> impl Iterator<Item = Block> {
-        self.blocks.iter().rev().take(LOOKBACK_BLOCKS).map(|it| it.0)
+        self.blocks[self.expired..].iter().rev().take(LOOKBACK_BLOCKS).map(|it| it.0)
     }
 
-    fn plan(&self) -> StreamPlan {
-        let offset = self.needed_blocks().last().map_or(self.cursor, |it| it.start).offset;
-        let needed_from = RestartPoint { offset, ..RestartPoint::default() };
-        StreamPlan { indexed: self.cursor, needed_from, ..StreamPlan::default() }
+    fn plan(&self) -> StreamState {
+        let needed_from = self.needed_blocks().last().map_or(self.cursor, |it| it.start).offset;
+        StreamState {
+            needed_from,
+            indexed: self.cursor,
+            furthest: self.cursor.end(),
+            is_caught_up: true,
+        }
     }
 }
 
-pub struct Cluster {
-    folder: TempDir,
-    world: Arc<World>,
+pub struct Cluster<A> {
+    pub folder: TempDir,
+    world: Arc<World<A>>,
     set: FileSet,
-    random: fastrand::Rng,
+    pub random: fastrand::Rng,
+    /// Whether a backup that ends within a record may be all that is left of its file.
+    pub may_cut_records: bool,
     collectors: Vec<BlockReader>,
     streams: Vec<Progress>,
     /// What the newest plan has of those.
     planned: Vec<Progress>,
 }
 
-impl Cluster {
-    pub async fn start(seed: u64, format: Format, rotations: &[Rotation], is_timed: bool) -> Self {
-        let folder = TempDir::new().unwrap();
-        let mut writers = Writers::new(seed, folder.path(), format, rotations);
-        // Files that were rotated before a store is made are none of its business.
-        writers.have_ended = true;
-        let (names, world) =
-            (writers.names(), Arc::new(World(Mutex::new((writers, None, Vec::new())))));
+impl<A: Actors> Cluster<A> {
+    /// Makes a store of the files that the `actors` have made in `folder`.
+    pub async fn start(seed: u64, folder: TempDir, actors: A, set: FileSet) -> Self {
+        let names = Files::list(folder.path(), &set.naming).unwrap();
+        let world = Arc::new(World(Mutex::new((actors, None, Vec::new()))));
         let streams = vec![Progress::default(); names.len()];
-        let set =
-            FileSet { names, format, is_timed, catalog: Some(world.clone()), ..FileSet::default() };
-        let random = fastrand::Rng::with_seed(!seed);
         let mut cluster = Self {
             folder,
+            set: FileSet { names, catalog: Some(world.clone()), ..set },
             world,
-            set,
-            random,
+            random: fastrand::Rng::with_seed(!seed),
+            may_cut_records: false,
             collectors: Vec::new(),
             planned: streams.clone(),
             streams,
         };
         cluster.files().adopt(true).await.unwrap();
-        cluster.writers(|it| it.have_ended = false);
-        cluster.collectors = (0..COLLECTORS).map(|_| cluster.new_collector()).collect();
+        cluster.restart();
         cluster
     }
 
-    fn writers<T>(&self, act: impl FnOnce(&mut Writers) -> T) -> T {
+    pub fn restart(&mut self) {
+        self.collectors = (0..COLLECTORS).map(|_| self.new_collector()).collect();
+        self.streams.clone_from(&self.planned);
+    }
+
+    pub fn actors<T>(&self, act: impl FnOnce(&mut A) -> T) -> T {
         act(&mut self.world.0.lock().unwrap().0)
     }
 
@@ -128,8 +149,9 @@ impl Cluster {
         )
     }
 
-    pub async fn step(&mut self) {
-        self.writers(Writers::act);
+    /// Lets the actors and one node do something. Returns whether it is the turn of a cleaner instead of a node.
+    pub async fn step(&mut self) -> bool {
+        self.actors(A::act);
         let (collector, stream) =
             (self.random.usize(..COLLECTORS), self.random.usize(..self.streams.len()));
         let step = self.random.u8(..20);
@@ -138,14 +160,15 @@ impl Cluster {
             self.streams[stream].cursor
         );
         match step {
-            0..5 => self.cut(collector).await,
+            0..5 => drop(self.cut_at(collector).await),
             5..12 => self.index(collector, stream).await,
             12..15 => self.store_plan(),
             15 => self.collectors[collector] = self.new_collector(),
             16 => self.streams.clone_from(&self.planned),
-            17 => self.delete_unneeded_files().await,
+            17 => return true,
             _ => self.read_again(collector, stream).await,
         }
+        false
     }
 
     /// A fault may delay the work, but must not halt it.
@@ -160,24 +183,83 @@ impl Cluster {
             .ok()
     }
 
-    async fn cut(&mut self, collector: usize) {
+    pub async fn cut(&mut self) -> bool {
+        let collector = self.random.usize(..COLLECTORS);
+        self.cut_at(collector).await
+    }
+
+    /// Asks a collector where the streams end, and returns whether it has told that of all.
+    pub async fn cut_at(&mut self, collector: usize) -> bool {
         let asked = Vec::from_iter((0..self.streams.len() as u32).map(StreamId));
-        let Some(ends) =
-            Self::unless_delayed(self.collectors[collector].source().ends(&asked).await)
-        else {
-            return self.writers(Writers::finish_truncations);
+        let map = self.world.0.lock().unwrap().1.clone().unwrap();
+        let progress = (0..self.streams.len()).map(|it| self.progress(it)).collect();
+        let query = Query {
+            revision: map.revision,
+            map: self.random.bool().then(|| PackedMap::of(&map)),
+            progress,
         };
+        let followed = self.collectors[collector].source().follow(&asked, query).await;
+        let ends = match Self::unless_delayed(followed) {
+            Some(Followed::Ends(ends)) => ends,
+            Some(Followed::Revised(..)) if self.random.u8(..10) == 0 => {
+                println!("the answer is lost");
+                return Box::pin(self.cut()).await;
+            }
+            Some(Followed::Revised(ends, map, losses)) => {
+                println!("{losses:?}");
+                self.world.propose(&map.unpack().unwrap()).await.unwrap();
+                ends
+            }
+            Some(Followed::Outdated) => panic!("the leader has the newest map"),
+            Some(Followed::Undecided) | None => {
+                self.actors(A::finish_steps);
+                return false;
+            }
+        };
+        let is_whole = ends.ends.iter().all(Result::is_ok);
         for (stream, end) in self.streams.iter_mut().zip(ends.ends) {
             stream.end = Self::unless_delayed(end).unwrap_or_default().max(stream.end);
         }
-        self.streams
-            .resize_with(self.streams.len().max(ends.stream_count as usize), Progress::default);
+        if ends.stream_count as usize > self.streams.len() {
+            self.streams.resize_with(ends.stream_count as usize, Progress::default);
+            return Box::pin(self.cut_at(collector)).await;
+        }
+        is_whole
     }
 
-    async fn index(&mut self, collector: usize, number: usize) {
+    fn progress(&self, stream: usize) -> StreamState {
+        let Progress { cursor, end, examined, .. } = self.streams[stream];
+        let needed_from = self.planned.get(stream).map_or(0, |it| it.plan().needed_from);
+        let is_caught_up = examined >= end;
+        StreamState { needed_from, indexed: cursor, furthest: end.max(cursor.end()), is_caught_up }
+    }
+
+    /// Reads all streams up to the last cut.
+    pub async fn catch_up(&mut self) {
+        for stream in 0..self.streams.len() {
+            for round in 0.. {
+                assert!(round < 1_000, "stream {stream} cannot be read");
+                if self.streams[stream].examined >= self.streams[stream].end {
+                    break;
+                }
+                let collector = self.random.usize(..COLLECTORS);
+                self.index(collector, stream).await;
+            }
+        }
+    }
+
+    /// Stores a plan that needs nothing which was read.
+    pub fn pass_lookback(&mut self) {
+        println!("a lookback passes");
+        self.streams.iter_mut().for_each(|it| it.expired = it.blocks.len());
+        self.store_plan();
+    }
+
+    pub async fn index(&mut self, collector: usize, number: usize) {
         let stream = &mut self.streams[number];
         for _ in 0..self.random.usize(1..8) {
             if stream.cursor.end() >= stream.end {
+                stream.examined = stream.end;
                 return;
             }
             let interval = Interval {
@@ -203,12 +285,13 @@ impl Cluster {
             assert!(
                 block.is_plausible()
                     && block.end.end() <= stream.end
-                    && block.counts.malformed == 0,
+                    && (block.counts.malformed == 0 || self.may_cut_records),
                 "{block:?}"
             );
             stream.cursor = block.end;
             stream.blocks.extend((block.counts.positions > 0).then(|| (block, traces.collect())));
             if new.stop == Stop::IntervalEnd {
+                stream.examined = stream.end;
                 return;
             }
         }
@@ -225,66 +308,44 @@ impl Cluster {
         }
     }
 
-    /// Deletes the rotated files that `etg positions` would not name, if they were quiet for long enough.
-    async fn delete_unneeded_files(&self) {
-        let had_ended = self.writers(|it| std::mem::replace(&mut it.have_ended, true));
-        let files = self.files().inventory().await.unwrap();
-        let needed_from = |stream: StreamId| {
-            self.planned.get(stream.index()).map_or(0, |it| it.plan().needed_from.offset)
-        };
-        let needed =
-            files.holdings().filter(|it| files.is_needed(it, needed_from(it.stream), false));
-        let needed = BTreeSet::from_iter(needed.map(|it| it.name().to_owned()));
-        // Only the oldest go, as with logrotate.
-        let is_last = |name: &str| {
-            let (stem, number) = name.rsplit_once('.').unwrap();
-            number
-                .parse::<u32>()
-                .ok()
-                .is_none_or(|it| !self.folder.path().join(format!("{stem}.{}", it + 1)).exists())
-        };
-        for holding in
-            files.holdings().filter(|it| !needed.contains(it.name()) && is_last(it.name()))
-        {
-            if !self.writers(|it| {
-                it.has_stragglers() || it.names().iter().any(|it| it == holding.name())
-            }) {
-                println!("{} is deleted", holding.name());
-                _ = std::fs::remove_file(holding.path());
-            }
-        }
-        self.writers(|it| it.have_ended = had_ended);
+    pub async fn inventory(&self) -> Inventory {
+        self.files().inventory().await.unwrap()
     }
 
-    pub async fn finish_and_check(mut self) {
-        self.writers(Writers::end);
-        for name in self.writers(|it| it.names()) {
-            std::fs::write(self.folder.path().join(format!("{name}.done")), "").unwrap();
-        }
-        for round in 0.. {
-            assert!(round < 500, "the streams do not end");
-            self.cut(round % COLLECTORS).await;
-            if self.streams.iter().all(|it| it.cursor.has_ended()) {
-                break;
-            }
-            for stream in 0..self.streams.len() {
-                self.index((round + stream) % COLLECTORS, stream).await;
-            }
-        }
-        let traces =
-            |it: &Progress| Vec::from_iter(it.blocks.iter().flat_map(|it| it.1.iter().copied()));
-        let (mut read, mut written) =
-            (Vec::from_iter(self.streams.iter().map(traces)), self.writers(|it| it.lines()));
-        if self.set.is_timed {
-            for lines in [&mut read, &mut written] {
-                *lines = vec![lines.concat()];
-                lines[0].sort_unstable();
+    /// What `etg positions` lists: each file that is needed, and from which byte. Files that were just written count if it `awaits_writers`.
+    pub async fn positions(&self, awaits_writers: bool) -> BTreeMap<String, u64> {
+        let (files, mut needed) = (self.inventory().await, BTreeMap::new());
+        for holding in files.holdings() {
+            let planned = self.planned.get(holding.stream.index());
+            let from = planned.map_or(0, |it| it.plan().needed_from);
+            if files.is_needed(&holding, from, awaits_writers) {
+                let byte = holding.extent.byte_at(from).min(holding.bytes().end);
+                for name in holding.names() {
+                    let least = needed.entry(name.into()).or_insert(byte);
+                    *least = byte.min(*least);
+                }
             }
         }
-        assert_eq!(read, written, "some lines are not read once, or not in their order");
-        let marks: u64 =
-            self.streams.iter().flat_map(|it| &it.blocks).map(|it| it.0.counts.truncations).sum();
-        let truncations = self.writers(|it| it.truncations);
-        assert!(marks.min(1) == truncations.min(1), "{truncations} truncations have {marks} marks");
+        needed.extend(files.awaited().map(|it| (it.into(), 0)));
+        needed
+    }
+
+    pub fn stream_count(&self) -> usize {
+        self.streams.len()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.streams.iter().all(|it| it.cursor.has_ended())
+    }
+
+    /// The numbers of the traces that were read in each stream, in their order.
+    pub fn traces(&self) -> Vec<Vec<u32>> {
+        let traces = |it: &Progress| it.blocks.iter().flat_map(|it| it.1.iter().copied()).collect();
+        self.streams.iter().map(traces).collect()
+    }
+
+    /// How many possible losses were read.
+    pub fn marks(&self) -> u64 {
+        self.streams.iter().flat_map(|it| &it.blocks).map(|it| it.0.counts.truncations).sum()
     }
 }

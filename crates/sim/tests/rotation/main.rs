@@ -1,62 +1,104 @@
 //! Simulates files that rotate, from a seed.
 //!
 //! Several collectors with the real [`etg_source::Files`] read a real folder. Its writers append, rename, copy, truncate and delete
-//! between any two of their calls, and during each of their requests to the store. Collectors and the planner crash. Whatever
+//! between any two of their calls, and during each request to the store. Collectors and the leader crash. Whatever
 //! happens, each line that was in a file must be read once, and each block must read again as it did for as long as it is needed.
+//!
+//! `ROTATION_SEEDS_FROM` and `ROTATION_SEEDS` choose other seeds.
 
+mod accounting;
 mod cluster;
+mod records;
+mod rotating;
+mod site;
 mod writers;
 
-use etg_span::Format;
+use std::panic::{RefUnwindSafe, catch_unwind};
 
-use self::cluster::Cluster;
+use self::site::Operation;
 use self::writers::Rotation;
 
-const SEEDS: u64 = 60;
-const STEPS: usize = 150;
-
-#[tokio::main(flavor = "current_thread", start_paused = true)]
-async fn run(seed: u64, rotations: &[Rotation], is_timed: bool) {
-    let format = [Format::Lines, Format::OtlpProto][seed as usize % 2];
-    let mut cluster = Cluster::start(seed, format, rotations, is_timed).await;
-    for _ in 0..STEPS {
-        cluster.step().await;
-    }
-    cluster.finish_and_check().await;
-}
-
-/// `ROTATION_SEEDS_FROM` chooses fresh seeds.
-fn run_seeds(rotations: &[Rotation], is_timed: bool) {
-    let first = std::env::var("ROTATION_SEEDS_FROM").map_or(0, |it| it.parse().unwrap());
-    for seed in first..first + SEEDS {
+/// Runs all seeds, and fails with those that have failed.
+fn run_seeds(run: impl Fn(u64) + RefUnwindSafe) {
+    let number = |name, default| std::env::var(name).map_or(default, |it| it.parse().unwrap());
+    let first = number("ROTATION_SEEDS_FROM", 0);
+    let failed = Vec::from_iter((first..first + number("ROTATION_SEEDS", 60)).filter(|&seed| {
         println!("seed {seed}");
-        run(seed, rotations, is_timed);
-    }
+        catch_unwind(|| run(seed)).is_err()
+    }));
+    assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 
 #[test]
 fn with_a_reach_in_lines_positions_run_on_through_renamed_files() {
-    run_seeds(&[Rotation::Rename], false);
+    run_seeds(|seed| rotating::run(seed, &[Rotation::Rename], false));
 }
 
 #[test]
 fn each_line_of_a_renamed_file_is_read_once_although_its_writer_goes_on() {
-    run_seeds(&[Rotation::Rename, Rotation::RenameUnderWriter, Rotation::Stamp], true);
+    use Rotation::*;
+    run_seeds(|seed| rotating::run(seed, &[Rename, RenameUnderWriter, Stamp], true));
 }
 
 #[test]
 fn each_line_that_a_truncation_has_not_lost_is_read_once() {
-    run_seeds(&[Rotation::CopyTruncate], true);
+    run_seeds(|seed| rotating::run(seed, &[Rotation::CopyTruncate], true));
 }
 
 /// A collector sees a truncation that the next one misses, as the file has been filled again with the same half record.
 #[test]
 fn a_truncation_that_only_one_collector_has_seen_does_not_change_what_it_reads() {
-    run(881_059, &[Rotation::CopyTruncate], true);
+    rotating::run(881_059, &[Rotation::CopyTruncate], true);
 }
 
 #[test]
 fn all_kinds_of_rotation_and_new_files_go_together() {
     use Rotation::*;
-    run_seeds(&[Rename, RenameUnderWriter, Stamp, CopyTruncate, NewName], true);
+    let rotations = [Rename, RenameUnderWriter, Stamp, CopyTruncate, NewName];
+    run_seeds(|seed| rotating::run(seed, &rotations, true));
+}
+
+#[test]
+fn files_that_begin_and_end_alike_are_told_apart() {
+    run_seeds(|seed| accounting::run(seed, &[Operation::Rename, Operation::Delete]));
+}
+
+#[test]
+fn what_is_compressed_unread_is_marked_and_is_read_once_it_is_uncompressed() {
+    use Operation::*;
+    run_seeds(|seed| accounting::run(seed, &[Rename, NewFile, Compress, Uncompress]));
+}
+
+#[test]
+fn backups_and_links_are_not_read_again() {
+    use Operation::*;
+    run_seeds(|seed| accounting::run(seed, &[Rename, Backup, Link]));
+}
+
+#[test]
+fn a_truncation_is_seen_although_the_file_begins_alike_again() {
+    run_seeds(|seed| accounting::run(seed, &[Operation::NewFile, Operation::Truncate]));
+}
+
+#[test]
+fn a_file_may_be_archived_beside_itself_before_its_start_is_freed() {
+    run_seeds(|seed| accounting::run(seed, &[Operation::Backup, Operation::Punch]));
+}
+
+#[test]
+fn each_byte_is_accounted_for_whatever_is_done_to_its_file() {
+    use Operation::*;
+    let all = [
+        Rename,
+        CopyTruncate,
+        Backup,
+        Link,
+        NewFile,
+        Uncompress,
+        Punch,
+        Delete,
+        Compress,
+        Truncate,
+    ];
+    run_seeds(|seed| accounting::run(seed, &all));
 }

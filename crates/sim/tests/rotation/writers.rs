@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 
 use etg_span::Format;
 
+use super::cluster::Actors;
+
 /// Each file begins with one of these numbers of empty lines, so that files may begin alike.
 const PREAMBLE_LINES: [usize; 3] = [0, 0, 5_000];
 
@@ -111,30 +113,8 @@ impl Writers {
         !self.stragglers.is_empty()
     }
 
-    /// Does a few things.
-    pub fn act(&mut self) {
-        for _ in 0..self.random.usize(..4) * usize::from(!self.have_ended) {
-            let writer = self.random.usize(..self.writers.len());
-            match self.random.u8(..10) {
-                _ if self.writers[writer].is_copied && self.random.bool() => self.truncate(writer),
-                0 | 1 if !self.writers[writer].is_copied => self.rotate(writer),
-                2 => self.write_to_renamed_file(),
-                _ => self.write(writer),
-            }
-        }
-    }
-
-    /// Ends each copying, as the time between it and the truncation is short.
-    pub fn finish_truncations(&mut self) {
-        for writer in 0..self.writers.len() {
-            if self.writers[writer].is_copied {
-                self.truncate(writer);
-            }
-        }
-    }
-
     pub fn end(&mut self) {
-        self.finish_truncations();
+        self.finish_steps();
         for writer in &mut self.writers {
             writer.file.write_all(&std::mem::take(&mut writer.unwritten)).unwrap();
         }
@@ -205,5 +185,31 @@ impl Writers {
         fs::rename(&path, rotated).unwrap();
         let old = std::mem::replace(&mut writer.file, open(&path));
         self.stragglers.extend((rotation == Rotation::RenameUnderWriter).then_some((number, old)));
+    }
+}
+
+impl Actors for Writers {
+    fn random(&mut self) -> &mut fastrand::Rng {
+        &mut self.random
+    }
+
+    fn act(&mut self) {
+        for _ in 0..self.random.usize(..4) * usize::from(!self.have_ended) {
+            let writer = self.random.usize(..self.writers.len());
+            match self.random.u8(..10) {
+                _ if self.writers[writer].is_copied && self.random.bool() => self.truncate(writer),
+                0 | 1 if !self.writers[writer].is_copied => self.rotate(writer),
+                2 => self.write_to_renamed_file(),
+                _ => self.write(writer),
+            }
+        }
+    }
+
+    fn finish_steps(&mut self) {
+        for writer in 0..self.writers.len() {
+            if self.writers[writer].is_copied {
+                self.truncate(writer);
+            }
+        }
     }
 }

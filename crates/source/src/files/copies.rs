@@ -1,47 +1,40 @@
-//! Tells whether a new file is a copy of an open one, as `copytruncate` makes it.
+//! Tells for how long a copy of a file may be followed by that file's truncation, as with `copytruncate`.
 //!
-//! Such a copy is not read as a new file. It takes the place of its original once that is truncated. What the original gains between the
-//! end of the copying and the truncation is lost, so it must never be indexed. No end is therefore reported while a copy is fresh.
+//! What the original gains between the end of the copying and the truncation is lost, so it must never be indexed. No end is
+//! therefore reported while a copy is fresh.
 //!
 //! Copying ends at the end of the original. So a file that has caught up with its original and still goes on growing is a *mirror*, as
 //! `tee` makes it, and no truncation is awaited.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::time::Duration;
 
 use etg_core::Inode;
 use tokio::time::Instant;
 
-use super::content::repeats;
-use super::listing::Entry;
-use super::naming::is_compressed;
+use super::facts::Seen;
+use super::listing::IDLE_MIN;
 
-/// The truncation is awaited until the copy has not grown for this long. logrotate syncs the copy first.
-const UNCHANGED_MAX: Duration = Duration::from_secs(5);
 /// A copy that never catches up with its original is awaited for only this long.
 const COPYING_MAX: Duration = Duration::from_secs(60);
-/// A file with the name of a stream may only begin like another. It is read as a new one if no truncation has followed within this time.
-const ALIKE_MAX: Duration = Duration::from_secs(2);
-
 /// Once a copy has caught up, it may grow for as long again as that took, and for this long besides. With a rotated name, which
-/// a mirror seldom has, it gets [`UNCHANGED_MAX`].
+/// a mirror seldom has, it gets [`IDLE_MIN`].
 const FINISHING_MAX: Duration = Duration::from_millis(500);
 
-/// What a new file is.
+/// What a copy of a file that is being written is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Likeness {
-    /// A copy whose original may be truncated at any moment.
-    FreshCopy,
-    /// A copy with a rotated name, whose original was not truncated.
-    OldCopy,
-    /// A file that gets the same lines as its original, under a rotated name or one that is not read.
+    /// Its original may be truncated at any moment. logrotate syncs the copy first, so that lasts until the copy is idle.
+    Fresh,
+    /// It is finished, and its original was not truncated.
+    Backup,
+    /// It gets the same lines as its original.
     Mirror,
-    /// A file of its own.
-    None,
+    /// It has gained lines that its original has not.
+    Continuation,
 }
 
-/// How each unknown file has grown.
+/// How each copy has grown.
 #[derive(Debug, Default)]
 pub struct CopyWatch(BTreeMap<Inode, Growth>);
 
@@ -50,99 +43,57 @@ struct Growth {
     first_seen: Instant,
     length: u64,
     grown_at: Instant,
-    /// The length of its original when it was first found to be a copy, and when it had reached that.
-    goal: Option<u64>,
+    /// The length of its original when it was first seen, and when it had reached that.
+    goal: u64,
     caught_up_at: Option<Instant>,
-}
-
-impl Growth {
-    fn new(length: u64, now: Instant) -> Self {
-        Self { first_seen: now, length, grown_at: now, goal: None, caught_up_at: None }
-    }
-
-    /// Whether it has grown for longer than a copy would, which may take `finishing_max` for its last bytes.
-    fn is_mirror(&mut self, original: &Entry, finishing_max: Duration) -> bool {
-        if self.length >= *self.goal.get_or_insert(original.length) {
-            self.caught_up_at.get_or_insert(self.grown_at);
-        }
-        self.caught_up_at
-            .is_some_and(|it| self.grown_at - it > it - self.first_seen + finishing_max)
-    }
+    /// Since when it has been longer than its idle original.
+    ahead_since: Option<Instant>,
 }
 
 impl CopyWatch {
-    pub fn forget_all_but(&mut self, entries: &[&Entry]) {
-        let kept = entries.iter().filter_map(|it| self.0.remove_entry(&it.inode));
-        self.0 = kept.collect();
+    pub fn retain(&mut self, is_copy: impl Fn(&Inode) -> bool) {
+        self.0.retain(|inode, _| is_copy(inode));
     }
 
-    /// Compares `entry` with the `originals`. Its name may be a `rotation_of` another, and may be one that `is_read`.
+    /// Judges a `copy` of `original`, whose name may be `rotated`.
     pub fn judge(
         &mut self,
-        entry: &Entry,
-        rotation_of: Option<&str>,
-        is_read: bool,
-        originals: &[&Entry],
-    ) -> io::Result<Likeness> {
-        let (now, length) = (Instant::now(), entry.later_length);
-        let growth = self.0.entry(entry.inode).or_insert_with(|| Growth::new(length, now));
+        copy: &Seen,
+        original: &Seen,
+        is_rotated: bool,
+        now: Instant,
+    ) -> Likeness {
+        let (goal, length) = (original.facts.length, copy.facts.length);
+        let new = Growth {
+            first_seen: now,
+            length,
+            grown_at: now,
+            goal,
+            caught_up_at: None,
+            ahead_since: None,
+        };
+        let growth = self.0.entry(copy.entry.inode).or_insert(new);
+        let is_ahead = length > goal && original.is_idle();
+        growth.ahead_since = is_ahead.then(|| growth.ahead_since.unwrap_or(now));
         if std::mem::replace(&mut growth.length, length) != length {
             growth.grown_at = now;
         }
-        let (fresh_max, finishing_max) = match (rotation_of, is_read) {
-            (Some(_), _) => (COPYING_MAX, UNCHANGED_MAX),
-            (None, true) => (ALIKE_MAX, ALIKE_MAX),
-            (None, false) => (COPYING_MAX, FINISHING_MAX),
-        };
-        let is_fresh = (now - growth.grown_at).max(entry.idle_time()) < UNCHANGED_MAX
-            && now - growth.first_seen < fresh_max;
-        let is_related = |original: &Entry| rotation_of == Some(&original.name);
-        let may_be_original = |original: &&&Entry| {
-            let births = entry.inode.born_nanos.zip(original.inode.born_nanos);
-            // A file that was born in the same tick may be either. An empty one is then a file that was renamed before it had a line.
-            let is_younger = births
-                .is_none_or(|(copy, original)| copy > original || copy == original && length > 0);
-            // The original may have been listed before it grew to the copy's length, so only its bytes can tell.
-            original.inode != entry.inode
-                && is_younger
-                && original.later_length.max(length) > 0
-                && (is_related(original) || is_fresh && length > 0)
-        };
-        for original in
-            originals.iter().filter(may_be_original).filter(|_| !is_compressed(&entry.name))
+        let grown_at = growth.grown_at;
+        if length >= growth.goal {
+            growth.caught_up_at.get_or_insert(grown_at);
+        }
+        let finishing_max = if is_rotated { IDLE_MIN } else { FINISHING_MAX };
+        let has_gone_on = |at: Instant| grown_at - at > at - growth.first_seen + finishing_max;
+        if growth.ahead_since.is_some_and(|since| now - since >= IDLE_MIN) {
+            Likeness::Continuation
+        } else if copy.is_idle() || now - grown_at >= IDLE_MIN {
+            Likeness::Backup
+        } else if growth.caught_up_at.is_some_and(has_gone_on)
+            || now - growth.first_seen >= COPYING_MAX
         {
-            let is_copy = match entry.open() {
-                // Other programs' files need not be readable.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => false,
-                opened => repeats(&original.open()?.0, &opened?.0, length)?,
-            };
-            if is_copy && growth.is_mirror(original, finishing_max) {
-                return Ok(Likeness::Mirror);
-            } else if is_copy {
-                return Ok(if is_fresh { Likeness::FreshCopy } else { Likeness::OldCopy });
-            }
+            Likeness::Mirror
+        } else {
+            Likeness::Fresh
         }
-        Ok(Likeness::None)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::super::listing::{Listing, Scope};
-    use super::super::naming::Naming;
-    use super::*;
-
-    #[tokio::test]
-    async fn a_copy_may_be_longer_than_its_original_was_when_that_was_listed() {
-        let folder = tempfile::tempdir().unwrap();
-        for name in ["a.log", "a.log.1"] {
-            std::fs::write(folder.path().join(name), "one\ntwo\n").unwrap();
-        }
-        let scope = Scope { naming: &Naming::default(), named: &[], inodes: None };
-        let entries = Listing::of(folder.path(), &scope).unwrap().entries;
-        let original = Entry { length: 4, later_length: 4, ..entries["a.log"].clone() };
-        let judged =
-            CopyWatch::default().judge(&entries["a.log.1"], Some("a.log"), false, &[&original]);
-        assert_eq!(judged.unwrap(), Likeness::FreshCopy);
     }
 }

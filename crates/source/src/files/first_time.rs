@@ -44,7 +44,7 @@ fn in_protobuf(head: &[u8]) -> Option<u64> {
 }
 
 /// As much of the first child of a message of this `level` as lies in its `head`.
-fn first_child(mut head: &[u8], level: Level) -> Option<&[u8]> {
+pub fn first_child(mut head: &[u8], level: Level) -> Option<&[u8]> {
     loop {
         let mut next_byte =
             || head.split_off_first().copied().ok_or(io::ErrorKind::UnexpectedEof.into());

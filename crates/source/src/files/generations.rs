@@ -135,7 +135,7 @@ impl<'a> Generations<'a> {
             let entry = later[place];
             let may_be_copy = rank_in(self.stream, &entry.name).is_some_and(|it| it != Rank::Live);
             for original in originals.iter().filter(|_| may_be_copy) {
-                if repeats(&original.open()?.0, &entry.open()?.0, entry.later_length)? {
+                if repeats(&original.open()?.0, &entry.open()?.0, entry.length)? {
                     later.remove(place);
                     break;
                 }
@@ -205,7 +205,7 @@ impl<'a> Generations<'a> {
     }
 }
 
-fn born(entry: &Entry) -> Option<SystemTime> {
+pub fn born(entry: &Entry) -> Option<SystemTime> {
     entry.inode.born_nanos.map(time_of)
 }
 

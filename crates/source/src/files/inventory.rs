@@ -7,9 +7,8 @@ use std::sync::Arc;
 use etg_core::{Extent, FileMap, Gap, Gaps, Usage};
 use etg_stream::{Cursor, Offset, StreamId};
 
-use super::absence::has_no_successor;
-use super::listing::{Entry, IDLE_MIN};
-use super::view::View;
+use super::facts::Seen;
+use super::view::{View, has_no_successor};
 use crate::source::{Change, SourceError};
 use crate::stream_file::StreamFile;
 use crate::tears::RecordFile;
@@ -25,23 +24,31 @@ pub struct Holding<'a> {
     pub stream: StreamId,
     /// The extent.
     pub extent: Extent,
-    entry: &'a Entry,
+    seen: &'a Seen,
 }
 
 impl Holding<'_> {
     /// The file's name.
     pub fn name(&self) -> &str {
-        &self.entry.name
+        &self.seen.entry.name
+    }
+
+    /// That name, and those of all other links to the file.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        [&self.seen.entry.name].into_iter().chain(&self.seen.aliases).map(String::as_str)
     }
 
     /// The file's path.
     pub fn path(&self) -> &Path {
-        &self.entry.path
+        &self.seen.entry.path
     }
 
     /// The extent's bytes in the file.
     pub fn bytes(&self) -> Range<u64> {
-        self.extent.start..self.extent.end.unwrap_or(self.entry.later_length)
+        let (Extent { start, end, has_vanished, .. }, length) =
+            (self.extent, self.seen.facts.length);
+        // A copy may lack the end of a file that has vanished.
+        start..end.map_or(length, |end| if has_vanished { end.min(length) } else { end }).max(start)
     }
 }
 
@@ -58,7 +65,7 @@ impl Inventory {
             .chains()
             .flat_map(|(id, chain)| chain.extents.iter().map(move |it| (id, *it)));
         extents.filter_map(|(stream, extent)| {
-            Some(Holding { stream, extent, entry: &self.0.found.files.get(&extent.file?)?.entry })
+            Some(Holding { stream, extent, seen: self.0.any_of(extent.file?)? })
         })
     }
 
@@ -73,12 +80,12 @@ impl Inventory {
             || stored.is_some_and(|it| has_no_successor(chain, it, &self.0.listing));
         needed_from < holding.extent.offset_of(holding.bytes().end)
             || is_open && (is_live || !is_timed)
-            || is_timed && holding.entry.idle_time() < IDLE_MIN
+            || is_timed && !holding.seen.is_idle()
     }
 
     /// The files that have no extent yet, but may get one.
-    pub fn awaited(&self) -> &[String] {
-        &self.0.awaited
+    pub fn awaited(&self) -> impl Iterator<Item = &str> {
+        self.0.unplaced.keys().map(String::as_str)
     }
 
     /// The ranges of the streams whose files are gone, each up to where the next file begins, and with the end of its own bytes.
@@ -89,7 +96,12 @@ impl Inventory {
                 lost.push((stream, 0..first.offset, first.offset - FileMap::STRIDE));
             }
             for (place, extent) in chain.extents.iter().enumerate() {
-                let is_gone = extent.file.is_some_and(|it| !self.0.found.files.contains_key(&it));
+                let is_left = |id| {
+                    let remnant = self.0.found.remnants.get(&id);
+                    self.0.holder(id).is_some()
+                        || remnant.is_some_and(|it| Some(it.facts.length) >= extent.end)
+                };
+                let is_gone = extent.file.is_some_and(|it| !is_left(it));
                 let Some(next) = extent.next_offset().filter(|_| is_gone) else { continue };
                 // Nobody knows where a file has ended that was needed when it vanished.
                 let is_cut_off = extent.has_vanished
@@ -114,7 +126,7 @@ impl Inventory {
         self.map()
             .files
             .iter()
-            .all(|(id, it)| it.usage != Usage::Open || self.0.found.files.contains_key(id))
+            .all(|(id, it)| it.usage != Usage::Open || self.0.holder(*id).is_some())
     }
 
     /// Whether every file that was ever read is in the folder.

@@ -11,20 +11,25 @@ use etg_core::Inode;
 
 use super::naming::{Naming, Rank, rank_in, uncompressed};
 
+/// A folder that keeps changing is listed so many times in a row.
+const PASSES_MAX: u32 = 8;
+
 /// A file that has not been written to for this long may give its stream to another.
 pub const IDLE_MIN: Duration = Duration::from_secs(5);
 
-/// The files of a folder, each of which was looked at twice.
+/// The files of a folder.
 ///
-/// A collector reports the lengths of the first look, and only if the second shows no reason to close an extent. Whoever
-/// closes an extent has seen such a reason before it measures the file. So no extent is closed below an end that was reported.
+/// Each length was taken after all `.done` files were seen, or it could miss the last write. And the names were found unchanged after
+/// that, so a copy that is not listed will have all that lies within the length of its original.
 #[derive(Clone, Debug, Default)]
 pub struct Listing {
     pub folder_inode: u64,
-    /// Changes whenever a file is made, renamed or deleted.
-    pub folder_modified: Option<SystemTime>,
     pub entries: BTreeMap<String, Entry>,
+    /// The names in the folder, each with the inode of its file or link.
+    names: Names,
 }
+
+type Names = BTreeSet<(PathBuf, u64)>;
 
 /// Which files a [`Listing`] has. Those whose names are [related](Naming::is_related) to the streams are always among them.
 pub struct Scope<'a> {
@@ -35,15 +40,15 @@ pub struct Scope<'a> {
     pub inodes: Option<BTreeSet<u64>>,
 }
 
-/// One file of a [`Listing`].
+/// One name in a [`Listing`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub name: String,
     pub path: PathBuf,
     pub inode: Inode,
-    /// Its length at the first look, and at the second.
+    /// Files on two volumes may have the same inode. This changes with each mount, and so is never stored.
+    pub device: u64,
     pub length: u64,
-    pub later_length: u64,
     pub modified: SystemTime,
     /// When its inode was last changed, as by a write or by renaming it.
     pub changed: SystemTime,
@@ -61,65 +66,51 @@ pub fn inode_of(metadata: &Metadata) -> Inode {
 }
 
 impl Listing {
-    /// Looks at the files in `folder` that `scope` includes. A listing can miss a file that is being renamed, so this fails with
-    /// [`changing`] unless both looks find the same related files.
-    pub fn of(folder: &Path, scope: &Scope) -> io::Result<Self> {
-        let (first, mut second) = (Self::once(folder, scope)?, Self::once(folder, scope)?);
-        if !first.related(scope).eq(second.related(scope)) {
-            return Err(changing());
-        }
-        let lengths = BTreeMap::from_iter(first.entries.values().map(|it| (it.inode, it.length)));
-        for entry in second.entries.values_mut() {
-            entry.length = lengths.get(&entry.inode).map_or(0, |it| entry.later_length.min(*it));
-        }
-        Ok(second)
-    }
-
-    fn related(&self, scope: &Scope) -> impl Iterator<Item = (&str, Inode)> {
-        let related = self.entries.values().filter(|it| scope.naming.is_related(&it.name));
-        related.map(|it| (it.name.as_str(), it.inode))
-    }
-
-    fn once(folder: &Path, scope: &Scope) -> io::Result<Self> {
-        // All names come before any length, as a length that was taken before a `.done` file was seen could miss the last write.
-        let mut names = Vec::from_iter(scope.named.iter().map(PathBuf::from));
-        for entry in fs::read_dir(folder)? {
-            let (entry, is_wanted) =
-                (entry?, |name: &Path| scope.naming.is_related(&name.to_string_lossy()));
-            let name = PathBuf::from(entry.file_name());
-            if scope.inodes.as_ref().is_none_or(|it| it.contains(&entry.ino())) || is_wanted(&name)
+    /// Looks at the files in `folder` that `scope` includes. If it has the same names as in an `earlier` listing, they are read only
+    /// once. A file that is being renamed can be missed, so this fails with [`changing`] unless two readings agree.
+    pub fn of(folder: &Path, scope: &Scope, earlier: Option<&Self>) -> io::Result<Self> {
+        let names = earlier.map_or_else(|| scope.names_in(folder), |it| Ok(it.names.clone()))?;
+        let mut listing =
+            Self { folder_inode: fs::metadata(folder)?.ino(), names, ..Self::default() };
+        let named = || scope.named.iter().map(Path::new);
+        listing.entries = measure(folder, named().chain(listing.names.iter().map(|it| &*it.0)))?;
+        for _ in 0..PASSES_MAX {
+            let before = std::mem::replace(&mut listing.names, scope.names_in(folder)?);
+            let is_related =
+                |it: &&(PathBuf, u64)| scope.naming.is_related(&it.0.to_string_lossy());
+            let new = || listing.names.difference(&before);
+            let is_settled = !new().any(|it| is_related(&it));
+            if before.difference(&listing.names).any(|it| is_related(&it))
+                || new().any(|it| it.0.extension().is_some_and(|it| it == "done"))
             {
-                names.push(name);
+                listing.entries =
+                    measure(folder, named().chain(listing.names.iter().map(|it| &*it.0)))?;
+                continue;
+            }
+            for (name, _) in before.difference(&listing.names) {
+                listing.entries.remove(&*name.to_string_lossy());
+            }
+            listing.entries.extend(measure(folder, new().map(|it| &*it.0))?);
+            if is_settled {
+                return Ok(listing);
             }
         }
-        let mut entries = BTreeMap::new();
-        for name in names {
-            let (path, name) = (folder.join(&name), name.to_string_lossy().into_owned());
-            // A link may lead nowhere, or to something that cannot be read.
-            let Some(metadata) = fs::metadata(&path).ok().filter(Metadata::is_file) else {
-                continue;
-            };
-            let (inode, length, modified) =
-                (inode_of(&metadata), metadata.len(), metadata.modified()?);
-            let changed = SystemTime::UNIX_EPOCH
-                + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
-            entries.insert(
-                name.clone(),
-                Entry { name, path, inode, length, later_length: length, modified, changed },
-            );
-        }
-        let metadata = fs::metadata(folder)?;
-        Ok(Self {
-            folder_inode: metadata.ino(),
-            folder_modified: metadata.modified().ok(),
-            entries,
-        })
+        Err(changing())
     }
 
     /// Whether no file was made, renamed or deleted between the two listings.
     pub fn has_same_files(&self, other: &Self) -> bool {
-        let inodes = |listing: &Self| Vec::from_iter(listing.entries.values().map(|it| it.inode));
-        self.folder_modified == other.folder_modified && inodes(self) == inodes(other)
+        self.names == other.names
+    }
+
+    /// The files that have this `name`, or a rotation of it, which may be compressed.
+    pub fn family<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Entry> {
+        let stem = name.rsplit_once('.').map_or(name, |it| it.0);
+        let alike =
+            self.entries.range(stem.to_owned()..).take_while(move |it| it.0.starts_with(stem));
+        alike
+            .filter(move |it| rank_in(name, uncompressed(it.0).unwrap_or(it.0)).is_some())
+            .map(|it| it.1)
     }
 
     /// The rotated files of the stream `name` that exist only in compressed form.
@@ -136,7 +127,46 @@ impl Listing {
     }
 }
 
+impl Scope<'_> {
+    fn names_in(&self, folder: &Path) -> io::Result<Names> {
+        let mut names = Vec::new();
+        for entry in fs::read_dir(folder)? {
+            let entry = entry?;
+            if self.inodes.as_ref().is_none_or(|it| it.contains(&entry.ino()))
+                || self.naming.is_related(&entry.file_name().to_string_lossy())
+            {
+                names.push((entry.file_name().into(), entry.ino()));
+            }
+        }
+        Ok(Names::from_iter(names))
+    }
+}
+
+/// The entries for those of the `names` that are files in `folder`. A link may lead nowhere, or to something that cannot be read.
+fn measure<'a>(
+    folder: &Path,
+    names: impl Iterator<Item = &'a Path>,
+) -> io::Result<BTreeMap<String, Entry>> {
+    let mut entries = BTreeMap::new();
+    for name in names {
+        let (path, name) = (folder.join(name), name.to_string_lossy().into_owned());
+        let Some(metadata) = fs::metadata(&path).ok().filter(Metadata::is_file) else { continue };
+        let (inode, device, length) = (inode_of(&metadata), metadata.dev(), metadata.len());
+        let changed = SystemTime::UNIX_EPOCH
+            + Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        let modified = metadata.modified()?;
+        entries
+            .insert(name.clone(), Entry { name, path, inode, device, length, modified, changed });
+    }
+    Ok(entries)
+}
+
 impl Entry {
+    /// What all names of its file have in common.
+    pub fn key(&self) -> (Inode, u64) {
+        (self.inode, self.device)
+    }
+
     /// The file and its present length. It fails with [`changing`] if the file no longer has this name.
     pub fn open(&self) -> io::Result<(File, u64)> {
         let file = match File::open(&self.path) {
@@ -144,7 +174,8 @@ impl Entry {
             file => file?,
         };
         let metadata = file.metadata()?;
-        if inode_of(&metadata) == self.inode { Ok((file, metadata.len())) } else { Err(changing()) }
+        let is_same = (inode_of(&metadata), metadata.dev()) == self.key();
+        if is_same { Ok((file, metadata.len())) } else { Err(changing()) }
     }
 
     /// For how long the file has not been written to.

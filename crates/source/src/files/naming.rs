@@ -75,6 +75,23 @@ impl Naming {
         self.matches(name.strip_suffix(".done").or(in_transit(name)).unwrap_or(name))
             || rotated_from(uncompressed(name).unwrap_or(name), |it| self.matches(it)).is_some()
     }
+
+    /// The name of which `name` is a rotation, if files of that name are read. If `name` is read too, it counts as rotated only
+    /// beside its original, which `is_there`.
+    pub(super) fn rotation<'n>(
+        &self,
+        name: &'n str,
+        is_there: impl Fn(&str) -> bool,
+    ) -> Option<(String, Rank<'n>)> {
+        let is_read = self.matches(name);
+        rotated_from(name, |it| self.matches(it) && (!is_read || is_there(it)))
+    }
+
+    /// What the files of one stream have in common, whether they are rotated, compressed or neither.
+    pub(super) fn family(&self, name: &str) -> String {
+        let name = uncompressed(name).or(in_transit(name)).unwrap_or(name);
+        self.rotation(name, |_| true).map_or(name.into(), |it| it.0)
+    }
 }
 
 /// What the file `name` was called, if logrotate's `renamecopy` has set it aside to copy it to its rotated name.

@@ -21,15 +21,17 @@ pub struct FileReader {
     pub file: StreamFile,
     pub next: Offset,
     pub end: Offset,
-    /// If the file may be truncated while it is read: its samples, and when it was last found to have them.
-    pub guard: Option<(Vec<Sample>, Instant)>,
+    /// If the file may be truncated while it is read: its first span, and when it was last found to have that.
+    pub guard: Option<(Sample, Instant)>,
 }
 
 impl FileReader {
     /// `result`, unless the file has been truncated. The next attempt then finds its copy.
     fn unless_truncated<T>(&self, result: Result<T, SourceError>) -> Result<T, SourceError> {
         match &self.guard {
-            Some((samples, _)) if !has_all(&self.file.file, samples)? => Err(changing().into()),
+            Some((anchor, _)) if !has_all(&self.file.file, std::slice::from_ref(anchor))? => {
+                Err(changing().into())
+            }
             _ => result,
         }
     }

@@ -4,27 +4,21 @@ use std::collections::BTreeSet;
 use std::io;
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{FileChain, FileId, FileMap, Sample, StreamPlan, Usage};
+use etg_core::{FileChain, FileId, FileMap, KnownFile, StreamState, Usage};
 use etg_span::Format;
 use tokio::time::Instant;
 
-use super::absence::Absences;
-use super::content::{has_all, sample};
-use super::copies::CopyWatch;
+use super::account::{Account, Timers};
+use super::ending::Names;
+use super::facts::{Examiner, Finding};
+use super::following::Query;
 use super::listing::{Listing, Scope, changing};
-use super::locating::{Located, Locations, Search, Sightings};
 use super::naming::{Naming, in_transit, rank_in};
-use super::revising::Revising;
+use super::recognising::{Depth, Found, Holder, Search};
 use super::view::View;
 use crate::source::{Change, SourceError};
-use crate::stream_file::tail;
-use crate::syncing::Synced;
-
-/// The plan says whether a missing file is needed. It is fetched when one goes missing, and again after this long.
-const PLAN_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// Where the [`FileMap`] is kept: the store.
 #[async_trait]
@@ -32,11 +26,11 @@ pub trait Catalog: Send + Sync {
     /// The newest map, unless its revision is `known` or lower.
     async fn newest(&self, known: u64) -> Result<Option<FileMap>, SourceError>;
 
-    /// Stores `map`, unless its revision is taken.
+    /// Stores `map`, unless its revision is taken. Only the command that makes a store does so, as the leader stores all later ones.
     async fn propose(&self, map: &FileMap) -> Result<(), SourceError>;
 
-    /// The streams in the newest plan, if there is one.
-    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError>;
+    /// What the newest plan says of the streams, if there is one. Only commands ask, as the leader tells the collectors.
+    async fn planned(&self) -> Result<Vec<StreamState>, SourceError>;
 }
 
 /// What a store says of its files.
@@ -68,19 +62,18 @@ impl FileSet {
 }
 
 /// Why the folder is looked at.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 pub enum Purpose {
-    /// To find the files of the stored map.
-    Read,
-    /// To follow rotations, and to store them.
-    Follow,
-    /// To see what a cluster would make of the folder, without storing that.
+    /// To find the files of the stored map. If that is `in_doubt`, it is fetched first, and all files are examined.
+    Read { in_doubt: bool },
+    /// To answer the leader's query. Nothing more is written if the streams are `over`.
+    Follow { query: Arc<Query>, is_over: bool },
+    /// To find the files of the stored map, with the help of the newest plan.
+    Inspect,
+    /// To see what a cluster would make of the folder.
     Preview,
-    /// To make this the folder whose rotations are followed. It fails unless the folder fits the store.
-    Adopt {
-        /// Whether the outcome is stored.
-        stores: bool,
-    },
+    /// The same, but it fails unless the folder fits the store.
+    Fit,
 }
 
 /// Why a look has failed.
@@ -101,16 +94,13 @@ pub struct Tracker {
     named: Vec<String>,
     /// The newest map that is known, which has revision 0 until one is stored.
     stored: FileMap,
-    planned: Option<Vec<StreamPlan>>,
-    /// When that was fetched, unless a file has gone missing since.
-    planned_at: Option<Instant>,
-    /// The last bytes that this node has seen of each open file.
-    seen: Sightings,
-    copies: CopyWatch,
-    absences: Absences,
-    /// What the last look has found.
-    last: Option<(Listing, Locations)>,
-    /// The revision, and its files that the last look has not found.
+    /// What the leader or the newest plan has last said.
+    progress: Vec<StreamState>,
+    examiner: Examiner,
+    timers: Timers,
+    /// The last listing.
+    listing: Option<Listing>,
+    /// The revision, and its files that the last look has found to be truncated or gone.
     lost: (u64, BTreeSet<FileId>),
 }
 
@@ -125,273 +115,275 @@ impl Tracker {
             .iter()
             .filter(is_within)
             .filter(|it| it.contains('/') || !set.naming.matches(it));
-        let has_fixed_names = follow && set.naming.pattern().is_none();
-        let lasting = if has_fixed_names { set.names.clone() } else { Vec::new() };
         Self {
             folder: folder.into(),
-            named: named.flat_map(|it| [it.clone(), format!("{it}.done")]).collect(),
+            named: named.flat_map(|it| [format!("{it}.done"), it.clone()]).collect(),
             stored: set.first_map(),
+            examiner: Examiner::new(set.format),
             set,
             follow,
-            planned: None,
-            planned_at: None,
-            seen: Sightings::new(),
-            copies: CopyWatch::default(),
-            absences: Absences::new(lasting),
-            last: None,
+            progress: Vec::new(),
+            timers: Timers::default(),
+            listing: None,
             lost: Default::default(),
         }
     }
 
-    /// Looks at the folder once. It fails with [`changing`] if it must look again. The store is asked only if something has changed,
-    /// or if the map is `in_doubt`.
-    pub async fn look(&mut self, purpose: Purpose, in_doubt: bool) -> Result<View, LookError> {
-        let mut listing = self.list()?;
-        let has_changed = self.last.as_ref().is_none_or(|it| !it.0.has_same_files(&listing));
-        let is_plan_due = purpose == Purpose::Follow
-            && self.set.is_timed
-            && self.stored.folder_inode == listing.folder_inode
-            && !self.lost.1.is_empty()
-            && self.planned_at.is_none_or(|it| it.elapsed() >= PLAN_AGE_MAX);
-        if (has_changed || in_doubt || is_plan_due) && self.set.catalog.is_some() {
-            self.fetch(purpose, is_plan_due || self.planned.is_none()).await?;
-            listing = self.list()?;
-        }
-        let (mut view, mut is_revised) = self.view(listing, purpose)?;
-        let stores = matches!(purpose, Purpose::Follow | Purpose::Adopt { stores: true });
-        if is_revised && stores {
-            self.fetch(purpose, true).await?;
-            (view, is_revised) = self.view(self.list()?, purpose)?;
-        }
-        if is_revised && stores {
-            view.map.revision += 1;
-            self.store(&view).await?;
-            if self.stored != view.map {
-                return Err(changing().into());
+    /// Looks at the folder once. It fails with [`changing`] if it must look again.
+    pub async fn look(&mut self, purpose: &Purpose) -> Result<View, LookError> {
+        match purpose {
+            Purpose::Read { in_doubt: false } => {
+                // Until a map is stored, a change of the folder may mean that there is one now.
+                let earlier = self.listing.clone().filter(|_| self.stored.revision == 0);
+                if self.listing.is_none()
+                    || earlier.is_some_and(|it| {
+                        self.set.catalog.is_some()
+                            && self.list().is_ok_and(|now| !now.has_same_files(&it))
+                    })
+                {
+                    self.fetch().await?;
+                }
+            }
+            Purpose::Read { in_doubt: true } => self.fetch().await?,
+            Purpose::Follow { query, .. } => {
+                if query.revision > self.stored.revision {
+                    match query.map.as_ref().and_then(|it| it.unpack()) {
+                        Some(map) => self.stored = map.upgraded(),
+                        None => self.fetch().await?,
+                    }
+                }
+                self.progress.clone_from(&query.progress);
+            }
+            Purpose::Inspect | Purpose::Preview | Purpose::Fit => {
+                // The plan comes first, so that the map has all its offsets. The tools that deal with damaged plans must still find the files.
+                if let Some(catalog) = &self.set.catalog {
+                    self.progress = catalog.planned().await.unwrap_or_default();
+                }
+                self.fetch().await?;
             }
         }
-        if purpose == Purpose::Follow
-            && view.is_home
-            && self.set.is_timed
-            && !view.awaits_truncation
-        {
-            self.note_last_bytes(&view)?;
-        }
-        Ok(view)
+        let listing = self.list()?;
+        self.view(listing, purpose)
     }
 
-    fn list(&self) -> io::Result<Listing> {
+    fn list(&mut self) -> io::Result<Listing> {
         // With a reach in time a copy may have any name. Otherwise other files are none of our business.
         let inodes = self.stored.files.values().filter_map(|it| Some(it.inode?.number));
         let inodes = (!self.set.is_timed || self.set.catalog.is_none()).then(|| inodes.collect());
-        Listing::of(&self.folder, &Scope { naming: &self.set.naming, named: &self.named, inodes })
+        let scope = Scope { naming: &self.set.naming, named: &self.named, inodes };
+        let listing = Listing::of(&self.folder, &scope, self.listing.as_ref())?;
+        if self.listing.as_ref().is_none_or(|it| !it.has_same_files(&listing)) {
+            self.examiner.forget_all_but(&listing);
+            self.listing = Some(listing.clone());
+        }
+        Ok(listing)
     }
 
-    async fn fetch(&mut self, purpose: Purpose, with_plan: bool) -> Result<(), SourceError> {
-        let Some(catalog) = &self.set.catalog else { return Ok(()) };
-        // The plan comes first, so that the map has all its offsets.
-        if with_plan {
-            self.planned = Some(match catalog.planned().await {
-                // The tools that deal with damaged plans must still find the files.
-                Err(_) if purpose != Purpose::Follow => Vec::new(),
-                planned => planned?,
-            });
-            self.planned_at = Some(Instant::now());
-        }
-        if let Some(map) = catalog.newest(self.stored.revision).await? {
-            self.stored = map;
-        }
-        Ok(())
-    }
-
-    async fn store(&mut self, view: &View) -> Result<(), SourceError> {
-        let closed = view.found.files.iter().filter(|(id, _)| {
-            let usage = view.map.files[id].usage;
-            matches!(usage, Usage::ReadUntil(_))
-                && self.stored.files.get(id).is_none_or(|it| it.usage != usage)
-        });
-        let sync = async |it: &Located| {
-            Synced::default().up_to(&it.entry.path, it.entry.later_length).await
-        };
-        futures::future::join_all(Vec::from_iter(closed.map(|it| sync(it.1)))).await;
-        self.set
-            .catalog
-            .as_ref()
-            .expect("only a catalog's map is revised")
-            .propose(&view.map)
-            .await?;
-        self.fetch(Purpose::Follow, false).await
-    }
-
-    /// Finds the files in `listing`, and returns them with their map.
-    fn locate(
-        &mut self,
-        listing: &Listing,
-        purpose: Purpose,
-        is_home: bool,
-    ) -> Result<(FileMap, Locations), LookError> {
-        let has_rotated = self.stored.has_rotated(self.set.names.len());
-        if !is_home && has_rotated && purpose == Purpose::Follow {
-            return Err(SourceError::from(Change::RotatedCopy).into());
-        }
-        // A copy that is behind lacks samples, and is still the same file.
-        let is_by_name =
-            !is_home && !has_rotated && matches!(purpose, Purpose::Read | Purpose::Follow);
-        let (map, sightings) = match is_by_name {
-            true => (self.set.first_map(), Sightings::new()),
-            false => (self.stored.clone(), self.sightings()),
-        };
-        let (nothing, may_lose_files) =
-            (Locations::default(), is_home && self.set.is_timed && self.follow);
-        let earlier = self.last.as_ref().map_or(&nothing, |it| &it.1);
-        let found =
-            Search { map: &map, listing, sightings: &sightings, earlier, is_home, may_lose_files }
-                .run()?;
-        self.last = Some((listing.clone(), found.clone()));
-        // A file is lost only if two looks agree, as it may have been renamed or copied since the listing.
-        let lost = map
-            .files
-            .iter()
-            .filter(|(id, it)| it.usage == Usage::Open && !found.files.contains_key(id));
-        let lost = (map.revision, BTreeSet::from_iter(lost.map(|it| *it.0)));
-        // Only collectors that follow the files could end a wait.
-        self.absences.note(lost.1.iter().copied().filter(|_| self.follow));
-        if std::mem::replace(&mut self.lost, lost) != self.lost
-            && !self.lost.1.is_empty()
-            && is_home
+    async fn fetch(&mut self) -> Result<(), SourceError> {
+        if let Some(catalog) = &self.set.catalog
+            && let Some(map) = catalog.newest(self.stored.revision).await?
         {
-            self.planned_at = None;
-            return Err(changing().into());
-        }
-        Ok((map, found))
-    }
-
-    /// What `listing` means, and whether its map differs from the stored one.
-    fn view(&mut self, listing: Listing, purpose: Purpose) -> Result<(View, bool), LookError> {
-        let is_home = self.stored.revision > 0 && self.stored.folder_inode == listing.folder_inode;
-        let (map, found) = self.locate(&listing, purpose, is_home)?;
-        let FileSet { names, naming, format, is_timed, catalog } = &self.set;
-        let revises = match purpose {
-            Purpose::Read => false,
-            Purpose::Follow => is_home,
-            // Another folder that lacks some files is the wrong one, or has only a share of the streams.
-            Purpose::Preview => catalog.is_some() && (is_home || self.lost.1.is_empty()),
-            Purpose::Adopt { .. } => catalog.is_some(),
-        };
-        let mut next = Revising {
-            naming,
-            format: *format,
-            listing: &listing,
-            planned: self.planned.as_deref().unwrap_or_default(),
-            is_timed: *is_timed,
-            absences: &self.absences,
-            map: FileMap { folder_inode: listing.folder_inode, ..map },
-            found,
-            has_changed: revises && !is_home,
-            awaited: Vec::new(),
-            awaits_truncation: false,
-        };
-        let is_adopting = matches!(purpose, Purpose::Adopt { .. });
-        let may_be_gone = is_home && (self.follow || self.stored.has_rotated(names.len()));
-        if is_adopting && let Some(name) = missing_stream(&next, may_be_gone) {
-            return Err(SourceError::from(Change::MissingFile(name)).into());
-        }
-        if revises {
-            next.note_known_files()?;
-            let rewriting = next.check_none_is_rewritten()?;
-            let followed = rewriting.and(match is_timed {
-                true => next.follow_in_time(&mut self.copies).map(Ok)?,
-                false => next.follow_in_lines()?,
-            });
-            if purpose != Purpose::Preview {
-                followed.map_err(SourceError::from)?;
-            }
-            if is_adopting {
-                check_fits(&self.stored, &next, self.follow).map_err(SourceError::from)?;
-            }
-            if next.has_changed {
-                next.forget_gone_files();
-            }
-        }
-        let Revising { map, found, has_changed, awaited, awaits_truncation, .. } = next;
-        // While a copy is fresh, its original may have bytes that are about to be lost, of which no sample may be stored.
-        let is_revised = has_changed && !(awaits_truncation && is_home);
-        let stored_open = self.stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1));
-        let stored_open = stored_open.map(|id| (id, self.stored.files[&id].clone())).collect();
-        Ok((
-            View { map, found, listing, is_home, stored_open, awaited, awaits_truncation },
-            is_revised,
-        ))
-    }
-
-    /// What this node has seen of the open files, and what the cursors of the newest plan say of them.
-    fn sightings(&self) -> Sightings {
-        let (mut sightings, planned) =
-            (Sightings::new(), self.planned.as_deref().unwrap_or_default());
-        for (stream, chain) in self.stored.chains() {
-            let Some((extent, id)) = chain.open_extent() else { continue };
-            // No end is reported here before a file has samples. So an earlier cursor is from a copy on another machine, which is ahead.
-            let is_sampled = !self.stored.files[&id].samples.is_empty();
-            let cursor = planned.get(stream.index()).map(|it| it.indexed).filter(|_| is_sampled);
-            let at_cursor =
-                cursor.filter(|it| it.check != 0 && it.offset > extent.offset).map(|it| Sample {
-                    bytes: tail(extent.start, extent.byte_at(it.offset)),
-                    checksum: it.check,
-                });
-            let seen = self.seen.get(&id).into_iter().flatten().cloned();
-            sightings.insert(id, at_cursor.into_iter().chain(seen).collect());
-        }
-        sightings
-    }
-
-    fn note_last_bytes(&mut self, view: &View) -> io::Result<()> {
-        let mut earlier = std::mem::take(&mut self.seen);
-        for (extent, id) in view.map.streams.iter().filter_map(|it| it.open_extent()) {
-            let Some(Located { entry, is_intact }) = view.found.files.get(&id) else { continue };
-            let (bytes, mut seen) =
-                (tail(extent.start, entry.length), earlier.remove(&id).unwrap_or_default());
-            seen.retain(|_| *is_intact);
-            if !bytes.is_empty() && seen.first().is_none_or(|it| it.bytes != bytes) {
-                let (file, _) = entry.open()?;
-                // If the file was truncated just now, the earlier sample is the one that its copy has.
-                let last = sample(&file, bytes)?;
-                if has_all(&file, &seen)? && has_all(&file, &view.map.files[&id].samples)? {
-                    seen = last.map_or(seen, |it| vec![it]);
-                }
-            }
-            self.seen.insert(id, seen);
+            self.stored = map.upgraded();
         }
         Ok(())
+    }
+
+    /// Finds the files of `map` in `listing`. They are those of the same folder if it `is_home`.
+    fn search(
+        &mut self,
+        map: &FileMap,
+        listing: &Listing,
+        (depth, revises): (Depth, bool),
+        is_home: bool,
+    ) -> io::Result<Found> {
+        let FileSet { naming, is_timed, .. } = &self.set;
+        let (progress, examiner, is_timed) = (&self.progress, &mut self.examiner, *is_timed);
+        let may_lose_files = is_home && is_timed && self.follow;
+        Search {
+            map,
+            listing,
+            naming,
+            progress,
+            examiner,
+            depth,
+            revises,
+            is_timed,
+            may_lose_files,
+        }
+        .run()
+    }
+
+    /// The view in which each stream is the file of its name. A copy that is behind lacks checksums, and is still the same file.
+    fn view_by_name(&mut self, listing: Listing) -> io::Result<View> {
+        let map = FileMap { revision: self.stored.revision, ..self.set.first_map() };
+        let found = self.search(&map, &listing, (Depth::Names, false), false)?;
+        Ok(View { map, found, listing, ..View::default() })
+    }
+
+    /// The same in one of several copies. It gives each file an anchor, and fails if one has another first span.
+    fn view_of_copy(&mut self, listing: Listing) -> Result<View, LookError> {
+        let (view, mut map) = (self.view_by_name(listing)?, self.stored.clone());
+        for (id, Holder { seen, .. }) in &view.found.holders {
+            let Some(known) = map.files.get_mut(id) else { continue };
+            match known.anchors.first().map(std::slice::from_ref) {
+                None => known.anchors.extend(seen.facts.first_span.clone()),
+                Some(first) if self.examiner.check(seen, first)? == [Finding::Other] => {
+                    return Err(Change::RotatedCopy.into());
+                }
+                Some(_) => {}
+            }
+        }
+        let is_revised = map != self.stored;
+        map.revision += u64::from(is_revised);
+        Ok(if is_revised { View { map, is_revised, ..view } } else { view })
+    }
+
+    /// What `listing` means.
+    fn view(&mut self, listing: Listing, purpose: &Purpose) -> Result<View, LookError> {
+        let stored = self.stored.clone();
+        let is_home = stored.revision > 0 && stored.folder_inode == listing.folder_inode;
+        let has_rotated = stored.has_rotated(self.set.names.len());
+        let (depth, revises) = match purpose {
+            Purpose::Read { in_doubt: false } => (Depth::Known, false),
+            Purpose::Read { in_doubt: true } | Purpose::Inspect => (Depth::All, false),
+            Purpose::Follow { .. } => (Depth::New, stored.revision > 0),
+            Purpose::Preview | Purpose::Fit => (Depth::All, self.set.catalog.is_some()),
+        };
+        if stored.has_copies && matches!(purpose, Purpose::Follow { .. }) {
+            return self.view_of_copy(listing);
+        } else if stored.has_copies || !is_home && !has_rotated && !revises {
+            let view = self.view_by_name(listing)?;
+            return match missing_stream(&view.map, &view.found, self.set.is_timed, false) {
+                Some(name) if *purpose == Purpose::Fit => Err(Change::MissingFile(name).into()),
+                _ => Ok(view),
+            };
+        }
+        let found = self.search(&stored, &listing, (depth, revises), is_home)?;
+        self.confirm_losses(&found, is_home)?;
+        let may_be_gone = is_home && (self.follow || has_rotated);
+        let missing = missing_stream(&stored, &found, self.set.is_timed, may_be_gone);
+        // Another folder that lacks some files is the wrong one, or has only a share of the streams.
+        let is_other_folder = !is_home && missing.is_some();
+        match (purpose, missing) {
+            (Purpose::Fit, Some(name)) => return Err(Change::MissingFile(name).into()),
+            (Purpose::Follow { .. }, _) if is_other_folder && has_rotated => {
+                return Err(Change::RotatedCopy.into());
+            }
+            (Purpose::Follow { .. }, _) if is_other_folder => {
+                return Ok(self.view_by_name(listing)?);
+            }
+            _ => {}
+        }
+        let progress = self.progress.clone();
+        let view = View { map: stored, found, listing, progress, is_home, ..View::default() };
+        if revises && !is_other_folder { self.revise(view, purpose) } else { Ok(view) }
+    }
+
+    /// Accounts for the bytes of the files in `view`, whose map is the stored one.
+    fn revise(&mut self, view: View, purpose: &Purpose) -> Result<View, LookError> {
+        let View { map: stored, found, listing, progress, is_home, .. } = view;
+        let FileSet { names, naming, format, is_timed, .. } = &self.set;
+        // The compressed files of another folder have other inodes.
+        let stored = FileMap { compressed: stored.compressed.filter(|_| is_home), ..stored };
+        let mut account = Account {
+            names: Names { naming, first: names, listing: &listing },
+            format: *format,
+            is_timed: *is_timed,
+            is_over: !self.follow || matches!(purpose, Purpose::Follow { is_over: true, .. }),
+            progress: &progress,
+            stored: &stored,
+            map: FileMap { folder_inode: listing.folder_inode, ..stored.clone() },
+            found,
+            unplaced: Default::default(),
+            losses: Vec::new(),
+        };
+        let mut followed = account.check_none_is_rewritten();
+        match is_timed {
+            true => account.in_time(&mut self.timers, Instant::now()),
+            false => followed = followed.and(account.in_lines()?),
+        }
+        let Account { mut map, found, unplaced, losses, .. } = account;
+        match purpose {
+            Purpose::Preview => {}
+            Purpose::Fit => followed.and(check_fits(&stored, &map, self.follow))?,
+            _ => followed?,
+        }
+        let is_revised = map != stored;
+        map.revision += u64::from(is_revised);
+        let stored_open = stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1));
+        let stored_open = stored_open.map(|id| (id, stored.files[&id].clone())).collect();
+        let losses = losses.into_iter().map(|it| it.1).collect();
+        let is_home = is_home || matches!(purpose, Purpose::Follow { .. });
+        Ok(View {
+            map,
+            found,
+            listing,
+            progress,
+            is_home,
+            is_revised,
+            stored_open,
+            stored_file_count: stored.file_count,
+            unplaced,
+            losses,
+        })
+    }
+
+    /// Fails with [`changing`] unless the last look has missed the same files. One may have been renamed or copied since the listing.
+    fn confirm_losses(&mut self, found: &Found, is_home: bool) -> io::Result<()> {
+        let is_lost = |(id, file): &(&FileId, &KnownFile)| {
+            file.left_in.is_none() && !found.holders.contains_key(id)
+                || found.truncated.contains_key(id)
+        };
+        let lost = BTreeSet::from_iter(self.stored.files.iter().filter(is_lost).map(|it| *it.0));
+        let is_confirmed = !is_home
+            || lost.is_empty()
+            || self.lost.0 == self.stored.revision && lost.is_subset(&self.lost.1);
+        self.lost = (self.stored.revision, lost);
+        if is_confirmed { Ok(()) } else { Err(changing()) }
+    }
+}
+
+impl From<Change> for LookError {
+    fn from(change: Change) -> Self {
+        Self::Source(change.into())
     }
 }
 
 /// A stream whose file is not in the folder, and must be. With a reach in time it `may_be_gone` from its own folder.
-fn missing_stream(next: &Revising, may_be_gone: bool) -> Option<String> {
-    let missing = next.map.streams.iter().find(|chain| {
+fn missing_stream(
+    map: &FileMap,
+    found: &Found,
+    is_timed: bool,
+    may_be_gone: bool,
+) -> Option<String> {
+    let missing = map.streams.iter().find(|chain| {
         let Some((_, id)) = chain.open_extent() else { return false };
-        match next.found.files.get(&id) {
-            Some(Located { entry, .. }) => {
-                !next.is_timed
-                    && rank_in(&chain.name, &entry.name).is_none()
-                    && in_transit(&entry.name) != Some(&chain.name)
-            }
-            None => !(next.is_timed && may_be_gone),
+        match found.holders.get(&id).map(|it| &it.seen) {
+            Some(seen) if !is_timed => !seen.aliases.iter().chain([&seen.entry.name]).any(|name| {
+                rank_in(&chain.name, name).is_some() || in_transit(name) == Some(&chain.name)
+            }),
+            Some(_) => false,
+            None => !(is_timed && may_be_gone),
         }
     });
     missing.map(|it| it.name.clone())
 }
 
 /// Fails if a run has found a file that it may not take in. Only one that will `follow` the files takes in any.
-fn check_fits(before: &FileMap, next: &Revising, follow: bool) -> Result<(), Change> {
-    let empty = next.map.empty_names.difference(&before.empty_names).next();
-    let is_new = |(id, file): &(&FileId, &etg_core::KnownFile)| {
-        !follow
-            && !before.files.contains_key(id)
-            && matches!(file.usage, Usage::Open | Usage::ReadUntil(_))
-    };
-    match (empty, next.map.files.iter().find(is_new)) {
+fn check_fits(before: &FileMap, next: &FileMap, follow: bool) -> Result<(), Change> {
+    let empty = next.empty_names.difference(&before.empty_names).next();
+    let new = next
+        .files
+        .iter()
+        .filter(|(id, it)| !before.files.contains_key(id) && it.usage != Usage::Ignored);
+    let unread = next
+        .unread
+        .iter()
+        .map(|it| &it.1)
+        .filter(|&it| before.streams.iter().all(|chain| chain.name != *it));
+    match (empty, new.map(|it| &it.1.name).chain(unread).next()) {
         (Some(name), _) => Err(Change::NewFile(name.clone())),
-        (_, Some((_, file))) => Err(Change::Unfollowed(file.name.clone())),
+        (_, Some(name)) if !follow => Err(Change::Unfollowed(name.clone())),
         _ => Ok(()),
     }
 }

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use etg_core::{FileChain, FileId, FileMap, KnownFile, Usage};
+use etg_core::{FileChain, FileId, FileMap, KnownFile, StreamState, Usage};
 use etg_stream::{Offset, StreamId};
 
-use super::absence::has_no_successor;
+use super::account::Verdict;
+use super::facts::Seen;
 use super::listing::Listing;
-use super::locating::{Located, Locations};
+use super::recognising::Found;
 use crate::source::{Change, SourceError};
 use crate::stream_file::StreamFile;
 
@@ -16,16 +17,27 @@ use crate::stream_file::StreamFile;
 #[derive(Debug, Default)]
 pub struct View {
     pub map: FileMap,
-    pub found: Locations,
+    pub found: Found,
     pub listing: Listing,
+    /// What the leader had last said of the streams.
+    pub progress: Vec<StreamState>,
     /// Whether this is the folder whose rotations the map follows, and not a copy.
     pub is_home: bool,
-    /// The files that are open in the stored map, from which `map` may differ.
+    /// Whether `map` is a revision that is yet to be stored.
+    pub is_revised: bool,
+    /// The files that are open in the stored map, if `map` may differ from that.
     pub stored_open: BTreeMap<FileId, KnownFile>,
+    /// How many IDs that map has given to files.
+    pub stored_file_count: u64,
     /// The files that have no extent yet, but may get one.
-    pub awaited: Vec<String>,
-    /// Whether one of those is a fresh copy of an open file. `map` is then not stored, and no end may be reported.
-    pub awaits_truncation: bool,
+    pub unplaced: BTreeMap<String, Verdict>,
+    /// A sentence for each loss that the revision records.
+    pub losses: Vec<String>,
+}
+
+/// Whether the open `file` of `chain`, which was not found, had the stream's name, and no other file has taken that.
+pub fn has_no_successor(chain: &FileChain, file: &KnownFile, listing: &Listing) -> bool {
+    file.name == chain.name && !listing.entries.contains_key(&chain.name)
 }
 
 impl View {
@@ -33,37 +45,56 @@ impl View {
         Ok(self.map.streams.get(stream.index()).ok_or(io::ErrorKind::NotFound)?)
     }
 
-    pub fn open_file(&self, chain: &FileChain) -> Option<&Located> {
-        self.found.files.get(&chain.open_extent()?.1)
+    /// Whether no end may be reported.
+    pub fn is_undecided(&self) -> bool {
+        self.unplaced.values().any(|&it| it == Verdict::Undecided)
     }
 
-    /// Whether a file is truncated that the map still has open. A collector that looks only after the file was filled again
-    /// with the same first bytes may record something else, so such a view must not be used twice.
-    pub fn has_unrecorded_truncation(&self) -> bool {
-        self.found
-            .truncated
-            .iter()
-            .any(|id| self.map.files.get(id).is_some_and(|it| it.usage == Usage::Open))
+    /// The files whose extents `map` closes, and the stored map has open or lacks.
+    pub fn newly_closed(&self) -> impl Iterator<Item = &Seen> {
+        let closed = self.map.files.iter().filter(|(id, file)| {
+            matches!(file.usage, Usage::ReadUntil(_))
+                && (self.stored_open.contains_key(id) || id.0 >= self.stored_file_count)
+        });
+        closed.filter_map(|it| self.holder(*it.0))
     }
 
-    /// A file that is merely not there may be on another machine, not be mounted yet, or be away for a while.
-    pub fn located(&self, chain: &FileChain, id: FileId) -> Result<&Located, SourceError> {
-        self.found.files.get(&id).ok_or_else(|| {
-            let file = &self.map.files[&id];
-            let is_away = file.usage == Usage::Open && has_no_successor(chain, file, &self.listing);
-            if chain.has_rotated() && !is_away || self.found.truncated.contains(&id) {
-                return Change::Vanished.into();
-            }
-            io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
-        })
+    pub fn holder(&self, id: FileId) -> Option<&Seen> {
+        self.found.holders.get(&id).map(|it| &it.seen)
+    }
+
+    /// The file that has the known file `id`, or as much of it as is left.
+    pub fn any_of(&self, id: FileId) -> Option<&Seen> {
+        self.holder(id).or(self.found.remnants.get(&id))
+    }
+
+    /// The file from which this `byte` of the known file `id` is read.
+    pub fn source_of(&self, id: FileId, byte: u64) -> Option<&Seen> {
+        // No end was reported beyond the hole that a truncation has left. So one that lies before `byte` is a freed start.
+        let freed =
+            self.found.truncated.get(&id).filter(|it| it.may_be_freed && it.seen.facts.hole < byte);
+        freed.map(|it| &it.seen).or(self.any_of(id))
+    }
+
+    /// Why the file `id` of `chain` cannot be read. One that is merely not there may be on another machine, not be mounted yet, or be
+    /// away for a while.
+    pub fn absence(&self, chain: &FileChain, id: FileId) -> SourceError {
+        let file = &self.map.files[&id];
+        let is_away = file.usage == Usage::Open && has_no_successor(chain, file, &self.listing);
+        if chain.has_rotated() && !is_away || self.found.truncated.contains_key(&id) {
+            return Change::Vanished.into();
+        }
+        io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
     }
 
     /// The file that has this `offset` of `stream`, and its length.
     pub fn open(&self, stream: StreamId, offset: Offset) -> Result<(StreamFile, u64), SourceError> {
         let chain = self.chain(stream)?;
         let extent = *chain.extent_at(offset).ok_or(Change::Vanished)?;
-        let (file, length) =
-            self.located(chain, extent.file.ok_or(Change::Vanished)?)?.entry.open()?;
+        let id = extent.file.ok_or(Change::Vanished)?;
+        let seen =
+            self.source_of(id, extent.byte_at(offset)).ok_or_else(|| self.absence(chain, id))?;
+        let (file, length) = seen.entry.open()?;
         Ok((StreamFile { file, extent }, length))
     }
 }

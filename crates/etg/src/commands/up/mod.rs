@@ -118,6 +118,7 @@ pub async fn run(mut args: Args) -> Result<ExitCode> {
     budgets.inspect(Budgets::warn_if_exceeded);
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    args.init.starts_cluster = true;
     args.init.is_finite = !args.end.follows(&args.init.settings()?);
     let (store, manifest) = open_store(&args, wants_receiver, assembler_memory).await?;
     let (location, source) = (&args.init.store.location, args.init.streams.source.as_ref());

@@ -1,12 +1,16 @@
 //! Rotations and other changes of the folder that the simulation's writers do not make.
 
+mod accounting;
+
 use std::fs;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use etg_core::{FileMap, RestartPoint, StreamPlan};
-use etg_source::{Catalog, Change, Ending, FileSet, Files, Naming, Source, SourceError};
+use etg_core::{FileMap, StreamState};
+use etg_source::{
+    Catalog, Change, Ending, Ends, FileSet, Files, Followed, Naming, Query, Source, SourceError,
+};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
 use futures::StreamExt;
 use tempfile::TempDir;
@@ -28,10 +32,9 @@ impl Catalog for Maps {
         Ok(())
     }
 
-    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
-        let needed_from = RestartPoint { offset: LINE.len() as u64, ..RestartPoint::default() };
-        let indexed = *self.1.lock().unwrap();
-        Ok(vec![StreamPlan { needed_from, indexed, ..StreamPlan::default() }])
+    async fn planned(&self) -> Result<Vec<StreamState>, SourceError> {
+        let (needed_from, indexed) = (LINE.len() as u64, *self.1.lock().unwrap());
+        Ok(vec![StreamState { needed_from, indexed, furthest: indexed.end(), is_caught_up: true }])
     }
 }
 
@@ -68,10 +71,32 @@ impl Site {
         fs::rename(self.folder.path().join(from), self.folder.path().join(to)).unwrap();
     }
 
+    /// Asks `collector` where the first streams end, and stores what it proposes, as the leader does.
+    async fn ask(&self, collector: &Files) -> Result<Option<Ends>, SourceError> {
+        let catalog = self.set.catalog.as_ref().unwrap();
+        let revision = catalog.newest(0).await?.unwrap().revision;
+        let query = Query { revision, map: None, progress: catalog.planned().await? };
+        let streams = Vec::from_iter((0..self.set.names.len() as u32).map(StreamId));
+        match collector.follow(&streams, query).await? {
+            Followed::Ends(ends) => Ok(Some(ends)),
+            Followed::Revised(ends, map, _) => {
+                catalog.propose(&map.unpack().unwrap()).await.map(|()| Some(ends))
+            }
+            Followed::Undecided => Ok(None),
+            Followed::Outdated => panic!("the query has the newest revision"),
+        }
+    }
+
+    async fn end_of_first(&self, collector: &Files) -> Result<StreamEnd, SourceError> {
+        self.ask(collector).await.unwrap().unwrap().ends.remove(0)
+    }
+
     /// Follows the rotations, and returns the names of each stream's files. A possible loss has none.
     async fn start(&self) -> Result<Vec<Vec<String>>, SourceError> {
         let files = Files::of(self.folder.path(), self.set.clone(), true);
+        files.check_fits().await?;
         files.adopt(true).await?;
+        self.ask(&collector(self)).await?;
         let inventory = files.stored_inventory().await?;
         let map = inventory.map();
         let name = |file| map.files[&file].name.clone();
@@ -98,7 +123,7 @@ async fn with_a_reach_in_lines_a_file_that_was_compressed_unread_is_not_skipped(
     let site = Site::new(&["a.log"], false).await;
     site.rename("a.log", "a.log.2");
     for name in ["a.log.3.gz", "a.log.1.gz", "a.log"] {
-        site.write(name, LINE);
+        site.write(name, &LINE.replace("op", name));
     }
     let outcome = site.start().await;
     assert!(
@@ -189,10 +214,10 @@ async fn time_without_ends(copy: &str, copied: impl Fn(usize) -> usize) -> Durat
     for lines in 100.. {
         site.write("a.log", &LINE.repeat(lines));
         site.write(copy, &LINE.repeat(copied(lines)));
-        let ends = tokio::time::timeout(Duration::from_millis(100), files.ends(&[StreamId(0)]));
-        if ends.await.is_ok_and(|it| it.is_ok()) {
+        if site.ask(&files).await.unwrap().is_some() {
             break;
         }
+        tokio::time::advance(Duration::from_millis(100)).await;
     }
     started.elapsed()
 }
@@ -274,7 +299,7 @@ async fn with_a_reach_in_lines_an_old_file_with_a_new_time_is_no_later_one() {
         if is_after_the_renaming {
             site.rename("a.log", "a.log.1");
             site.write(old, &LINE.replace('a', "b"));
-            assert_eq!(site.start().await.unwrap(), [["a.log"]], "no file is appended");
+            assert_eq!(site.start().await.unwrap(), [["a.log.1"]], "no file is appended");
             site.write("a.log", &LINE.replace('a', "c"));
         } else {
             site.write(old, &LINE.replace('a', "b"));
@@ -312,7 +337,7 @@ async fn with_a_reach_in_lines_no_old_file_follows_one_that_gets_any_other_name(
     site.start().await.unwrap();
     rotate(&site, &["a.log.old1"]);
     let collector = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
-    collector.ends(&[StreamId(0)]).await.unwrap();
+    site.ask(&collector).await.unwrap();
     assert_eq!(site.start().await.unwrap(), [["a.log.old1", "a.log"]]);
 }
 
@@ -340,7 +365,7 @@ async fn a_file_that_is_rewritten_beside_its_backup_is_not_read_again() {
         site.rename("a.log", "a.log.bak");
         site.write("a.log", &format!("{LINE}{}", LINE.replace('a', "b")));
         let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
-        let outcome = files.ends(&[StreamId(0)]).await.map(drop);
+        let outcome = site.ask(&files).await.map(drop);
         assert_eq!(outcome, Err(Change::Rewritten("a.log".into(), "a.log.bak".into()).into()));
         site.rename("a.log.bak", "a.log");
         assert_eq!(site.start().await.unwrap(), [["a.log"]]);
@@ -472,7 +497,7 @@ async fn a_file_that_is_behind_its_copy_from_the_start_is_not_taken_for_truncate
     for lines in 0..3 {
         site.write("a.log", &LINE.repeat(lines));
         let files = Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never);
-        let ends = files.ends(&[StreamId(0)]).await.unwrap();
+        let ends = site.ask(&files).await.unwrap();
         assert_eq!(site.start().await.unwrap(), [["a.log"]], "{ends:?}");
     }
 }
@@ -481,22 +506,19 @@ fn collector(site: &Site) -> Files {
     Files::of(site.folder.path(), site.set.clone(), true).recording(Ending::Never)
 }
 
-async fn end_of_first(collector: &Files) -> Result<StreamEnd, SourceError> {
-    collector.ends(&[StreamId(0)]).await.unwrap().ends.remove(0)
-}
-
 #[tokio::test(start_paused = true)]
-async fn a_stream_whose_file_is_away_is_unavailable_until_that_is_back() {
-    for (line, rotations) in [("", 0), (LINE, 0), (LINE, 1)] {
+async fn a_stream_whose_needed_file_is_away_is_unavailable_until_that_is_back() {
+    for (line, rotations) in [("", 0), (&*LINE.repeat(2), 0), (LINE, 1)] {
         let site = Site::with_line(&["a.log", "b.log"], true, line).await;
         rotate(&site, &["a.log.1"][..rotations]);
         let (collector, elsewhere) = (collector(&site), TempDir::new().unwrap());
-        let (end, before) = (end_of_first(&collector).await.unwrap(), site.start().await.unwrap());
+        let (end, before) =
+            (site.end_of_first(&collector).await.unwrap(), site.start().await.unwrap());
         let (path, away) = (site.folder.path().join("a.log"), elsewhere.path().join("away"));
         fs::rename(&path, &away).unwrap();
         site.write("c.log", &LINE.replace('a', "c"));
         for _ in 0..2 {
-            let ends = collector.ends(&[StreamId(0), StreamId(1)]).await.unwrap().ends;
+            let ends = site.ask(&collector).await.unwrap().unwrap().ends;
             assert!(matches!(ends[..], [Err(SourceError::Unavailable(_)), Ok(_)]), "{ends:?}");
             tokio::time::advance(Duration::from_secs(3_600)).await;
         }
@@ -505,7 +527,7 @@ async fn a_stream_whose_file_is_away_is_unavailable_until_that_is_back() {
         let error = collector.open(&interval, 0).next().await.unwrap().1.err();
         assert!(line.is_empty() || matches!(error, Some(SourceError::Unavailable(_))), "{error:?}");
         fs::rename(&away, &path).unwrap();
-        assert_eq!(end_of_first(&collector).await, Ok(end));
+        assert_eq!(site.end_of_first(&collector).await, Ok(end));
         assert_eq!(site.start().await.unwrap()[0], before[0]);
     }
 }
@@ -521,10 +543,10 @@ async fn a_rotated_file_is_needed_until_a_collector_has_seen_that_and_is_not_awa
         let files = collector(&site).inventory().await.unwrap();
         let holding = files.holdings().next().unwrap();
         assert_eq!(files.is_needed(&holding, LINE.len() as u64, true), is_needed);
-        end_of_first(&collector(&site)).await.unwrap();
+        site.end_of_first(&collector(&site)).await.unwrap();
     }
     fs::remove_file(path).unwrap();
-    end_of_first(&collector(&site)).await.unwrap();
+    site.end_of_first(&collector(&site)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -534,18 +556,19 @@ async fn a_deleted_file_of_a_pattern_is_awaited_only_if_it_is_needed_and_only_fo
         site.set.naming = Naming::of_pattern("*.log").unwrap();
         fs::remove_file(site.folder.path().join("a.log")).unwrap();
         let collector = collector(&site);
-        assert_eq!(end_of_first(&collector).await.is_err(), is_needed);
+        assert_eq!(site.end_of_first(&collector).await.is_err(), is_needed);
         tokio::time::advance(Duration::from_secs(30)).await;
-        end_of_first(&collector).await.unwrap();
+        site.end_of_first(&collector).await.unwrap();
     }
 }
 
-/// A store in which the search for the newest plan takes 2 s.
-struct SlowPlans(Arc<dyn Catalog>);
+/// A store in which the search for the newest map takes 2 s.
+struct SlowMaps(Arc<dyn Catalog>);
 
 #[async_trait]
-impl Catalog for SlowPlans {
+impl Catalog for SlowMaps {
     async fn newest(&self, known: u64) -> Result<Option<FileMap>, SourceError> {
+        tokio::time::sleep(Duration::from_secs(2)).await;
         self.0.newest(known).await
     }
 
@@ -553,8 +576,7 @@ impl Catalog for SlowPlans {
         self.0.propose(map).await
     }
 
-    async fn planned(&self) -> Result<Vec<StreamPlan>, SourceError> {
-        tokio::time::sleep(Duration::from_secs(2)).await;
+    async fn planned(&self) -> Result<Vec<StreamState>, SourceError> {
         self.0.planned().await
     }
 }
@@ -563,7 +585,7 @@ impl Catalog for SlowPlans {
 async fn a_new_collector_gets_to_read_although_each_caller_gives_up_before_the_store_has_answered()
 {
     let mut site = Site::new(&["a.log"], true).await;
-    site.set.catalog = Some(Arc::new(SlowPlans(site.set.catalog.take().unwrap())));
+    site.set.catalog = Some(Arc::new(SlowMaps(site.set.catalog.take().unwrap())));
     let (collector, until) = (collector(&site), StreamEnd::at(LINE.len() as u64));
     let interval = [Interval { stream: StreamId(0), from: Cursor::default(), until }];
     for is_answered in [false, false, true] {
@@ -574,21 +596,22 @@ async fn a_new_collector_gets_to_read_although_each_caller_gives_up_before_the_s
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_collector_asks_the_newest_plan_whether_a_missing_file_is_awaited() {
+async fn an_empty_first_file_that_is_missing_is_awaited_until_its_stream_has_ended() {
     for has_ended_before in [true, false] {
-        let (mut site, maps) = (Site::new(&["a.log"], true).await, Arc::new(Maps::default()));
+        let (mut site, maps) =
+            (Site::with_line(&["a.log"], true, "").await, Arc::new(Maps::default()));
         site.set.catalog = Some(maps.clone());
         site.start().await.unwrap();
         let collector = collector(&site);
-        let end = end_of_first(&collector).await.unwrap();
+        let end = site.end_of_first(&collector).await.unwrap();
         let ended = Cursor { framing: etg_stream::Framing::Ended, ..Cursor::at(end.offset) };
         fs::remove_file(site.folder.path().join("a.log")).unwrap();
         if !has_ended_before {
-            end_of_first(&collector).await.unwrap_err();
+            site.end_of_first(&collector).await.unwrap_err();
             tokio::time::advance(Duration::from_secs(5)).await;
         }
         *maps.1.lock().unwrap() = ended;
-        end_of_first(&collector).await.unwrap();
+        site.end_of_first(&collector).await.unwrap();
     }
 }
 
@@ -600,6 +623,6 @@ async fn a_file_that_was_just_compressed_is_not_awaited() {
     let compressed = fs::File::open(site.folder.path().join("a.log.1.gz")).unwrap();
     compressed.set_modified(std::time::SystemTime::now() + Duration::from_secs(3_600)).unwrap();
     fs::remove_file(site.folder.path().join("a.log")).unwrap();
-    end_of_first(&collector(&site)).await.unwrap();
+    site.end_of_first(&collector(&site)).await.unwrap();
     assert_eq!(site.start().await.unwrap(), [["a.log", ""]]);
 }

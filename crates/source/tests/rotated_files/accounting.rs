@@ -1,0 +1,310 @@
+//! Which bytes get a place in a stream, and which streams end, under a reach in time.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, symlink};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+
+use etg_core::{FileMap, KnownFile, Usage};
+use etg_source::{Files, Followed, Naming, PackedMap, Query, Source};
+use etg_span::Format;
+use etg_stream::{Cursor, Framing, StreamId};
+use flate2::Compression;
+use flate2::write::GzEncoder;
+
+use super::{LINE, Maps, Site, SlowMaps, collector};
+
+const LENGTH: u64 = LINE.len() as u64;
+
+fn line(trace: char) -> String {
+    LINE.replacen('a', &trace.to_string(), 1)
+}
+
+fn lines(traces: &str) -> String {
+    traces.chars().map(line).collect()
+}
+
+fn gzip(text: &str) -> Vec<u8> {
+    let mut packed = GzEncoder::new(Vec::new(), Compression::fast());
+    packed.write_all(text.as_bytes()).unwrap();
+    packed.finish().unwrap()
+}
+
+impl Site {
+    fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// Makes a file that is younger than all others.
+    fn make(&self, name: &str, bytes: impl AsRef<[u8]>) {
+        std::thread::sleep(Duration::from_millis(20));
+        fs::write(self.path(name), bytes).unwrap();
+    }
+
+    fn make_idle(&self, name: &str) {
+        File::open(self.path(name)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+
+    /// The name of the file of each extent that is in the folder, and its bytes there, once a collector has looked.
+    async fn placed(&self) -> Vec<(String, Range<u64>)> {
+        self.ask(&collector(self)).await.unwrap().expect("nothing is undecided");
+        let files = collector(self).stored_inventory().await.unwrap();
+        files.holdings().map(|it| (it.name().into(), it.bytes())).collect()
+    }
+
+    async fn map(&self) -> FileMap {
+        self.set.catalog.as_ref().unwrap().newest(0).await.unwrap().unwrap()
+    }
+
+    async fn losses(&self) -> usize {
+        self.map()
+            .await
+            .streams
+            .iter()
+            .flat_map(|it| &it.extents)
+            .filter(|it| it.file.is_none())
+            .count()
+    }
+
+    async fn finality(&self) -> Vec<bool> {
+        let ends = self.ask(&collector(self)).await.unwrap().unwrap().ends;
+        ends.into_iter().map(|it| it.unwrap().is_final).collect()
+    }
+}
+
+#[tokio::test]
+async fn a_stream_whose_file_is_rotated_away_ends_only_by_its_done_file() {
+    let site = Site::new(&["app.log", "import.log"], true).await;
+    site.write("import.log.done", "");
+    site.rename("app.log", "app.log.1");
+    site.make_idle("app.log.1");
+    assert_eq!(site.finality().await, [false, true]);
+    fs::remove_file(site.path("app.log.1")).unwrap();
+    assert_eq!(site.finality().await, [false, true]);
+    site.write("app.log.done", "");
+    assert_eq!(site.finality().await, [true, true]);
+}
+
+#[tokio::test]
+async fn a_first_file_that_is_not_needed_may_be_deleted() {
+    for name in ["a-2025-01-31T10-00-00.000.log", "0.log"] {
+        let site = Site::new(&[name, "a.log"], true).await;
+        fs::remove_file(site.path(name)).unwrap();
+        site.end_of_first(&collector(&site)).await.unwrap();
+        assert_eq!(site.losses().await, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_stream_that_has_ended_gets_no_further_file() {
+    let (mut site, maps) = (Site::new(&["job.log"], true).await, Arc::new(Maps::default()));
+    (site.set.catalog, site.set.naming) =
+        (Some(maps.clone() as _), Naming::of_pattern("*.log").unwrap());
+    site.start().await.unwrap();
+    *maps.1.lock().unwrap() = Cursor { framing: Framing::Ended, ..Cursor::at(LENGTH) };
+    fs::remove_file(site.path("job.log")).unwrap();
+    site.write("next.log", &line('b'));
+    assert_eq!(site.start().await.unwrap(), [["job.log"], ["next.log"]]);
+}
+
+#[tokio::test]
+async fn a_line_is_whole_if_the_next_file_begins_with_its_newline() {
+    let site = Site::new(&["a.log"], true).await;
+    site.write("a.log", lines("ab").trim_end());
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", "\n");
+    site.placed().await;
+    assert_eq!(site.map().await.streams[0].extents[0].end, Some(2 * LENGTH - 1));
+}
+
+#[tokio::test]
+async fn text_ends_before_the_zeros_that_its_writer_has_yet_to_fill() {
+    let site = Site::new(&["a.log"], true).await;
+    let (file, collector) =
+        (File::options().write(true).open(site.path("a.log")).unwrap(), collector(&site));
+    file.set_len(1 << 20).unwrap();
+    for count in 1..4 {
+        assert_eq!(site.end_of_first(&collector).await.unwrap().offset, count * LENGTH);
+        file.write_all_at(line('b').as_bytes(), count * LENGTH).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn protobuf_is_read_from_its_first_whole_record_after_a_truncation() {
+    let record = |trace: u8| {
+        let span = [&[0x0a, 16][..], &[trace; 16]].concat();
+        let nest = |inner: Vec<u8>, tag| [vec![tag, inner.len() as u8], inner].concat();
+        let request = [0x12, 0x12, 0x0a].into_iter().fold(span, nest);
+        [&(request.len() as u32).to_be_bytes(), &request[..]].concat()
+    };
+    let mut site = Site::with_line(&["a.log"], true, "").await;
+    site.set.format = Format::OtlpProto;
+    let (first, cut) = ([record(1), record(2)].concat(), 40);
+    site.make("a.log", &first[..cut]);
+    site.placed().await;
+    site.make("a.log.1", &first[..cut]);
+    site.make("a.log", [&first[cut..], &record(3)].concat());
+    assert_eq!(site.placed().await, [("a.log.1".into(), 0..40), ("a.log".into(), 16..44)]);
+}
+
+#[tokio::test]
+async fn a_copy_takes_the_place_of_its_original_although_a_stream_has_had_its_name() {
+    let site = Site::with_line(&["a.1.log", "a.log"], true, "").await;
+    site.write("a.1.log", &line('b'));
+    site.write("a.log", &lines("ac"));
+    site.placed().await;
+    site.rename("a.1.log", "a.2.log");
+    site.make("a.1.log", lines("ac"));
+    site.write("a.log", "");
+    assert_eq!(
+        site.placed().await,
+        [("a.2.log".into(), 0..LENGTH), ("a.1.log".into(), 0..2 * LENGTH)]
+    );
+}
+
+#[tokio::test]
+async fn a_file_beside_one_that_has_kept_its_first_span_is_no_sign_of_a_truncation() {
+    let mut site = Site::new(&["a.log"], true).await;
+    site.set.naming = Naming::of_pattern("*.log*").unwrap();
+    site.make("a.log.4711", line('b'));
+    site.make("a-1.log", "");
+    assert_eq!(site.placed().await.len(), 2);
+    site.make("a.log.4711.tmp", gzip(&line('b')));
+    assert_eq!(site.placed().await.len(), 2);
+    site.rename("a.log.4711.tmp", "a.log.4711.gz");
+    fs::remove_file(site.path("a.log.4711")).unwrap();
+    site.set.catalog.as_ref().unwrap().propose(&read_wholly(site.map().await)).await.unwrap();
+    site.placed().await;
+    assert_eq!(site.losses().await, 0);
+}
+
+/// The next revision, in which the last stream's file is closed after one line.
+fn read_wholly(mut map: FileMap) -> FileMap {
+    let extent = map.streams.last_mut().unwrap().extents.last_mut().unwrap();
+    (extent.end, map.revision) = (Some(LENGTH), map.revision + 1);
+    map.files.get_mut(&extent.file.unwrap()).unwrap().usage = Usage::ReadUntil(LENGTH);
+    map
+}
+
+#[tokio::test]
+async fn a_compressed_file_that_is_no_gzip_is_a_loss_unless_a_rotated_one_has_left_with_it() {
+    let site = Site::new(&["a.log"], true).await;
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", line('b'));
+    site.placed().await;
+    fs::remove_file(site.path("a.log.1")).unwrap();
+    for (name, losses) in [("a.log.2.xz", 0), ("a.log.1.xz", 1)] {
+        site.make(name, "other bytes");
+        site.placed().await;
+        assert_eq!(site.losses().await, losses);
+    }
+}
+
+#[tokio::test]
+async fn an_archived_piece_that_begins_behind_an_earlier_hole_is_not_read_again() {
+    let text = lines("abcd") + &line('e').repeat(100);
+    let (mut site, maps) =
+        (Site::with_line(&["a.log"], true, &text).await, Arc::new(Maps::default()));
+    site.set.catalog = Some(maps.clone());
+    site.start().await.unwrap();
+    let files = collector(&site).stored_inventory().await.unwrap();
+    *maps.1.lock().unwrap() = files.cursor_at(StreamId(0), text.len() as u64).unwrap();
+    let file = File::options().write(true).open(site.path("a.log")).unwrap();
+    for (day, piece) in [(1, "ab"), (2, "cd")] {
+        site.make(&format!("a.log-2025010{day}"), lines(piece));
+        site.make_idle(&format!("a.log-2025010{day}"));
+        site.placed().await;
+        file.write_all_at(&vec![0; 2 * day * LINE.len()], 0).unwrap();
+        assert!(site.placed().await.iter().all(|it| it.0 == "a.log"));
+    }
+    assert_eq!(site.losses().await, 0);
+}
+
+#[tokio::test]
+async fn a_copy_that_is_not_followed_by_a_truncation_in_time_ends_an_extent() {
+    let site = Site::new(&["a.log"], true).await;
+    site.make("a.log.1", format!("{}c|1", lines("ab")));
+    site.write("a.log", &lines("abcd"));
+    assert_eq!(site.ask(&collector(&site)).await, Ok(None));
+    site.make_idle("a.log.1");
+    assert_eq!(
+        site.placed().await,
+        [0..2 * LENGTH, 2 * LENGTH..4 * LENGTH].map(|it| ("a.log".into(), it))
+    );
+}
+
+#[tokio::test]
+async fn a_closed_file_that_is_cut_and_outgrows_its_old_length_counts_as_a_loss() {
+    let site = Site::with_line(&["a.log"], true, &lines("ab").repeat(100)).await;
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", line('c'));
+    site.placed().await;
+    site.write("a.log.1", &(lines("ab").repeat(90) + &line('d').repeat(30)));
+    assert!(site.placed().await.contains(&("a.log.1".into(), 200 * LENGTH..210 * LENGTH)));
+    assert_eq!(site.losses().await, 1);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_a_backup_is_no_later_generation() {
+    let site = Site::with_line(&["a.log"], false, &lines("ab")).await;
+    site.make("a.log.20250131", lines("ab"));
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", line('c'));
+    assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log"]]);
+}
+
+/// So a slow store is no outage of the streams, and a collector that is paused meanwhile changes nothing.
+#[tokio::test(start_paused = true)]
+async fn a_collector_proposes_a_revision_without_a_request_to_the_store() {
+    let mut site = Site::new(&["a.log"], true).await;
+    let (maps, started) = (site.set.catalog.take().unwrap(), tokio::time::Instant::now());
+    site.set.catalog = Some(Arc::new(SlowMaps(maps.clone())));
+    let map = maps.newest(0).await.unwrap().unwrap();
+    site.make_idle("a.log");
+    site.make("b.log", line('b'));
+    site.set.naming = Naming::of_pattern("*.log").unwrap();
+    let query =
+        Query { revision: map.revision, map: Some(PackedMap::of(&map)), progress: Vec::new() };
+    let followed = collector(&site).follow(&[StreamId(0)], query).await.unwrap();
+    let Followed::Revised(_, next, _) = followed else { panic!("{followed:?}") };
+    assert_eq!(next.unpack().unwrap().streams[0].extents.len(), 2);
+    assert_eq!(maps.newest(0).await.unwrap(), Some(map));
+    assert!(started.elapsed() < Duration::from_secs(2));
+}
+
+#[test]
+fn a_new_store_has_one_stream_for_all_links_to_a_file() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("web.log"), LINE).unwrap();
+    symlink("web.log", folder.path().join("current.log")).unwrap();
+    fs::hard_link(folder.path().join("web.log"), folder.path().join("web-1.log")).unwrap();
+    assert_eq!(Files::list(folder.path(), &Naming::default()).unwrap(), ["web.log"]);
+}
+
+/// Version 15 had no anchors. It kept the end of the first line instead, and the files that had left in a list of their own.
+#[tokio::test]
+async fn a_map_of_version_15_knows_a_copy_and_a_file_that_has_left() {
+    let site = Site::with_line(&["a.log"], true, &lines("ab")).await;
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", lines("cd"));
+    site.placed().await;
+    let mut map = FileMap { compressed: None, ..site.map().await };
+    for file in map.files.values_mut() {
+        (file.first_span, file.anchors) = (file.anchors.first().cloned(), Vec::new());
+    }
+    let left = map.files.pop_first().unwrap().1;
+    map.departed.push(KnownFile { name: String::new(), inode: None, ..left });
+    map.streams[0].extents.remove(0);
+    map.revision += 1;
+    site.set.catalog.as_ref().unwrap().propose(&map).await.unwrap();
+    site.make("a.log.2", lines("ab"));
+    site.make("a.log.1", lines("cde"));
+    site.write("a.log", &line('f'));
+    assert_eq!(
+        site.placed().await,
+        [("a.log.1".into(), 0..3 * LENGTH), ("a.log".into(), 0..LENGTH)]
+    );
+}
