@@ -104,6 +104,7 @@ was doing other work too. Every answer was right.
 - [Retention](retention.md): record a floor, then delete.
 - [Exporters](exporters.md): readers of the store with a bookmark, which for Kafka is in the same transaction.
 - [Files that rotate](files-that-rotate.md): a map in the store says which files make up each stream, and no timeout decides what is read. Also patterns, and several topics.
+- [Accounting for the bytes of files](accounting-for-files.md): span IDs identify a file, one function decides what becomes of its bytes, and the leader stores the map.
 - [Input that cannot be used](unusable-input.md): a torn record halts, and a skipped one marks the traces near it.
 - [Retention waits for the exporters](retention-behind-exporters.md): a checkpoint is a pin, and what is refused for good is copied aside.
 - [The index](index.md): `etg query` first kept one SQLite file of its own, outside the store.

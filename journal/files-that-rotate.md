@@ -1,5 +1,7 @@
 # Files that rotate, patterns and several topics
 
+How files are recognised, and who stores the map, [has changed since](accounting-for-files.md).
+
 **The problem.** Any rotation halted the cluster for good, and so did a further file. With logrotate's `create`, an independent check got 28 of 110 failing traces. A file had to be called `*.log`, which the Collector's `traces.json` is not.
 
 A part is a function of plans and streams, so an offset must mean the same bytes to every node, for ever. But names move, inodes are used again, and up to four collectors look at the folder in turn.
