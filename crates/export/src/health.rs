@@ -145,6 +145,8 @@ struct State {
     /// The spans that the backend has not accepted yet, and those of them that the store has lost meanwhile.
     waiting_spans: u64,
     expired_spans: u64,
+    /// Which tenants those that are waiting belong to, and what an operator can do.
+    failing_tenants: Option<String>,
     has_lost_traces: bool,
     duty: Duty,
 }
@@ -163,6 +165,7 @@ impl Default for ShareHealth {
             rejected_spans: 0,
             waiting_spans: 0,
             expired_spans: 0,
+            failing_tenants: None,
             has_lost_traces: false,
             duty: Duty::Working,
         })))
@@ -232,6 +235,10 @@ impl ShareHealth {
 
     pub(crate) fn set_waiting(&self, spans: u64) {
         self.with(|state| state.waiting_spans = spans);
+    }
+
+    pub(crate) fn set_failing_tenants(&self, description: Option<String>) {
+        self.with(|state| state.failing_tenants = description);
     }
 
     /// The store no longer has so many `spans` that the backend had refused.
@@ -307,7 +314,9 @@ impl State {
         };
         let lost = lost.map(|what| format!("retention has deleted {what}"));
         let waiting = (self.waiting_spans > 0).then(|| {
-            format!("{} spans that its backend has refused will be sent again", self.waiting_spans)
+            let tenants = self.failing_tenants.as_ref().map(|it| format!("; {it}"));
+            let (spans, tenants) = (self.waiting_spans, tenants.unwrap_or_default());
+            format!("{spans} spans that its backend has refused will be sent again{tenants}")
         });
         // While everything fails, that is part of the trouble, and no warning of its own.
         let (trouble, waiting) = match (&self.trouble, waiting) {

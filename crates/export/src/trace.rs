@@ -49,6 +49,19 @@ impl ExportedTrace {
         self.content.truncate(self.end().min(end).spans - self.start.spans);
     }
 
+    /// A copy of its spans `within` a range of the output, unless it has none there. The copy keeps no other trace in memory.
+    pub fn copy(&self, within: Range<Checkpoint>) -> Option<Self> {
+        let (start, end) = (self.start.max(within.start), self.end().min(within.end));
+        if start >= end {
+            return None;
+        }
+        let content = Content::join(&[&self.content], start.spans - self.start.spans);
+        let (notes, encoder) = (self.notes.clone(), self.encoder.clone());
+        let mut copy = Self { start, content, notes, encoder, ..*self };
+        copy.truncate(end);
+        (!copy.content.is_empty()).then_some(copy)
+    }
+
     /// Appends a range of the spans to `out` as one OTLP request, or as lines if the store holds lines.
     pub fn encode(&self, spans: Range<usize>, format: Format, out: &mut Vec<u8>) {
         let spans = self.content.get(spans);

@@ -103,6 +103,9 @@ struct Position {
 #[derive(Deserialize)]
 struct Stretch {
     start: Checkpoint,
+    /// The backend keeps refusing these spans while it accepts others, so retention does not wait for them.
+    #[serde(default)]
+    is_unpinned: bool,
 }
 
 impl Store {
@@ -213,8 +216,8 @@ impl Store {
         let Some(Unsent { position, backlog, mending }) = unsent else {
             return Ok((!log.is_empty()).then(Checkpoint::default));
         };
-        let oldest =
-            backlog.iter().chain(&mending).map(|it| it.start).fold(position.checkpoint, Ord::min);
+        let pinned = backlog.iter().chain(&mending).filter(|it| !it.is_unpinned);
+        let oldest = pinned.map(|it| it.start).fold(position.checkpoint, Ord::min);
         match self.check_history(&position.history).await {
             Err(StoreError::Diverged(_)) => Ok(Some(Checkpoint::default())),
             checked => checked.map(|()| Some(oldest)),

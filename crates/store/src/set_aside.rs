@@ -2,6 +2,7 @@
 
 use etg_core::{Tenant, WindowId};
 use etg_span::Format;
+use object_store::ObjectMeta;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 
@@ -56,29 +57,30 @@ pub struct CopiedTrace {
 struct Entry(String, usize, #[serde(default, skip_serializing_if = "Tenant::is_none")] Tenant);
 
 impl Store {
-    /// What one `share` of `exporter` has set aside, or has inherited.
+    /// What one `share` of `exporter` has set aside, or has inherited, each with its size in bytes.
     pub async fn list_set_aside(
         &self,
         exporter: &ExporterName,
         share: Share,
-    ) -> Result<Vec<SetAside>, StoreError> {
-        let parse = |name: Path| {
-            let (object, owner) = SetAside::parse(exporter, name.filename()?)?;
-            share.inherits_from(owner).then_some(object)
+    ) -> Result<Vec<(SetAside, u64)>, StoreError> {
+        let parse = |found: &ObjectMeta| {
+            let (object, owner) = SetAside::parse(exporter, found.location.filename()?)?;
+            share.inherits_from(owner).then_some((object, found.size))
         };
-        let names = self.list(Some(&exporter.folder().join(SET_ASIDE))).await?;
-        Ok(names.into_iter().filter_map(parse).collect())
+        let folder = exporter.folder().join(SET_ASIDE);
+        let listing = self.objects.list_with_delimiter(Some(&folder)).await?;
+        Ok(listing.objects.iter().filter_map(parse).collect())
     }
 
     /// Stores `traces` for `exporter`. Together they should have a few megabytes at most. `pieces` is as
-    /// [`SetAside::pieces`].
+    /// [`SetAside::pieces`]. Returns the object, and its size in bytes.
     pub async fn write_set_aside(
         &self,
         exporter: &ExporterName,
         share: Share,
         traces: &[CopiedTrace],
         pieces: Option<(WindowId, WindowId)>,
-    ) -> Result<SetAside, StoreError> {
+    ) -> Result<(SetAside, u64), StoreError> {
         let entry = |it: &CopiedTrace| Entry(it.id.clone(), it.spans.len(), it.tenant.clone());
         let header = Vec::from_iter(traces.iter().map(entry));
         let mut content = Content::default();
@@ -93,7 +95,7 @@ impl Store {
         let name = format!("{spans}-{checksum:016x}-{}{windows}", share.number());
         let name = exporter.folder().join(SET_ASIDE).join(name);
         self.create(&name, &object).await?;
-        Ok(SetAside { name, spans, pieces })
+        Ok((SetAside { name, spans, pieces }, object.bytes().len() as u64))
     }
 
     /// The traces in `object`, unless it was deleted.
@@ -132,7 +134,7 @@ mod tests {
             let trace =
                 CopiedTrace { id: "b".into(), tenant: Tenant::named(tenant), spans: vec![vec![1]] };
             let object = store.write_set_aside(&exporter, Share::WHOLE, &[trace], None).await;
-            let object = object.unwrap();
+            let (object, _) = object.unwrap();
             let read = store.read_set_aside(&object).await.unwrap().unwrap();
             assert_eq!(read[0].tenant, Tenant::named(tenant));
             store.get_intact(&object.name).await.unwrap().unwrap().header::<serde_json::Value>()

@@ -7,10 +7,11 @@
 //! The backend may also be just too slow for the whole request, and then all groups at once would stall too. So a round has a
 //! slow start: it begins with four groups, and each prompt answer lets one more be in flight. A group that stalls ends that, as
 //! the others would otherwise take a timeout for every four.
+//!
+//! If requests name their tenants, an answer that is [about the tenant](Delivery::is_about_tenant) ends the search at once.
 
 use std::cell::LazyCell;
 use std::rc::Rc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -18,6 +19,7 @@ use etg_core::Tenant;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -31,14 +33,15 @@ use super::request::{Request, Spans};
 use super::size_limit::SizeLimit;
 use crate::ExportError;
 use crate::health::ShareHealth;
+use crate::trace::ExportedTrace;
 
 /// The longest pause between two attempts to reach a backend that is unavailable.
 const BACKOFF_MAX: Duration = Duration::from_secs(10);
 /// So many groups of a scattered request are sent at first.
-const FIRST_GROUPS: usize = 4;
+pub const FIRST_GROUPS: usize = 4;
 /// After so many refusals in a row, the rest of a batch is left over unsent. That is enough to find
 /// a few bad traces by halving, and spares a backend that refuses everything.
-const REFUSALS_IN_A_ROW_MAX: u32 = 64;
+pub const REFUSALS_IN_A_ROW_MAX: u32 = 64;
 /// A request for a retry counts as so many refusals. It mostly means that the backend needs a rest, but
 /// one trace may also be all that it is unable to take.
 const REFUSALS_PER_RETRY: u32 = 4;
@@ -59,10 +62,19 @@ pub enum Origin {
 
 /// The spans of a request that the backend has not accepted.
 pub struct Leftover<'a, T> {
-    /// Each has failed by itself. It has spans of only one trace, unless it has stalled.
-    pub failed: Vec<Request<'a, T>>,
-    /// These follow all others, and have not been sent by themselves.
+    /// Each was refused by itself, and has spans of only one trace.
+    pub refused: Vec<Request<'a, T>>,
+    /// The same, but the backend has asked for a retry. One that has stalled may have several traces.
+    pub deferred: Vec<Request<'a, T>>,
+    /// These follow all others, and have not failed by themselves.
     pub untried: Vec<Request<'a, T>>,
+}
+
+impl<'a, T> Leftover<'a, T> {
+    /// Those that have failed by themselves.
+    pub fn failed(&self) -> impl Iterator<Item = &Request<'a, T>> {
+        self.refused.iter().chain(&self.deferred)
+    }
 }
 
 /// Requests, with the next one last. Those that were sent already have their result.
@@ -82,6 +94,18 @@ pub struct Tally {
 }
 
 impl Tally {
+    fn count_failure(&mut self, Attempt { outcome, has_stalled }: &Attempt) {
+        self.refused += 1;
+        self.is_retry_asked |= matches!(outcome, Outcome::Retry { .. } | Outcome::Unreachable(_));
+        self.foreign += u32::from(matches!(outcome, Outcome::Foreign(_)));
+        self.has_stalled |= has_stalled;
+    }
+
+    /// How long the backend should be left alone for its refusals.
+    pub fn rest_for_refusals(&self) -> Duration {
+        REST_PER_REFUSAL * self.refused
+    }
+
     /// In how many groups to send the spans that have failed, next time.
     pub fn next_groups(&self) -> usize {
         if self.has_stalled { REQUESTS_MAX } else { 1 }
@@ -97,7 +121,7 @@ pub fn groups_if_overtaken(request: &Request<'_>, is_frequent: bool) -> usize {
 }
 
 pub struct Delivery {
-    client: Client,
+    pub client: Client,
     health: ShareHealth,
     size_limit: SizeLimit,
     stops_on_rejection: bool,
@@ -109,6 +133,8 @@ pub struct Delivery {
     pub is_accepting: bool,
     /// Whether the output has ended, so that no later trace can show whether the backend works.
     pub is_ending: bool,
+    /// After so many refusals in a row, the rest is left over unsent.
+    pub refusals_max: u32,
     /// How many batches of new spans in a row have brought only requests for a retry.
     unavailable_batches: u32,
     /// The pause of the delivery of new traces, if this is [another](Self::beside).
@@ -134,6 +160,7 @@ impl Delivery {
             has_accepted: false,
             is_accepting: false,
             is_ending: false,
+            refusals_max: REFUSALS_IN_A_ROW_MAX,
             unavailable_batches: 0,
             leader_pause: Pause::default(),
             requests: Semaphore::new(REQUESTS_MAX).into(),
@@ -163,14 +190,27 @@ impl Delivery {
         Self { leader_pause: self.leader_pause.clone(), requests: self.requests.clone(), ..new }
     }
 
-    /// The requests in which the spans of `request` are sent at first, with the `answers` of those that were sent already.
-    pub fn divide<'a, T: Spans>(
-        &self,
-        request: &Request<'a, T>,
-        answers: Vec<Option<Attempt>>,
-    ) -> Stack<'a, T> {
-        let answers = answers.into_iter().chain(std::iter::repeat_with(|| None));
-        request.divided(self.client.names_tenants()).into_iter().zip(answers).collect()
+    /// The requests in which the spans of `request` are sent at first.
+    pub fn divide<'a, T: Spans>(&self, request: &Request<'a, T>) -> Stack<'a, T> {
+        request.divided(self.client.names_tenants()).into_iter().map(|it| (it, None)).collect()
+    }
+
+    /// As [`Self::deliver`], for a `request` of one tenant that is encoded as this `body`. The first attempt is made on
+    /// another thread.
+    pub async fn deliver_encoded<'a>(
+        &mut self,
+        (request, body): (Request<'a>, Option<Bytes>),
+        origin: Origin,
+    ) -> Result<(Tally, Leftover<'a, ExportedTrace>), ExportError> {
+        // It ends the request if this future is dropped.
+        let mut first = JoinSet::new();
+        if let Some(body) = body.filter(|it| it.len() <= self.allowed_bytes()) {
+            let (mut client, tenant) =
+                (self.client.with_same_connection(), request.tenant().clone());
+            first.spawn(async move { client.attempt(body, &tenant).await });
+        }
+        let answer = first.join_next().await.map(|it| it.expect("a panic ends the process"));
+        self.deliver(vec![(request, answer)], origin).await
     }
 
     /// As [`Self::deliver`], but in so many `groups`, for spans that have stalled when they were sent together.
@@ -192,7 +232,7 @@ impl Delivery {
     ) -> Stack<'a, T> {
         self.client.disconnect();
         let groups = request.groups(count);
-        let mut groups = Vec::from_iter(groups.iter().flat_map(|it| self.divide(it, Vec::new())));
+        let mut groups = Vec::from_iter(groups.iter().flat_map(|it| self.divide(it)));
         let (this, mut unsent) = (&*self, 0..groups.len());
         let (mut in_flight, mut in_flight_max) = (FuturesUnordered::new(), FIRST_GROUPS);
         loop {
@@ -223,19 +263,25 @@ impl Delivery {
         mut unsent: Stack<'a, T>,
         origin: Origin,
     ) -> Result<(Tally, Leftover<'a, T>), ExportError> {
-        let (mut failed, mut tally, mut refusals_in_a_row) = (Vec::new(), Tally::default(), 0);
+        let (mut tally, mut refusals_in_a_row) = (Tally::default(), 0);
+        let mut left = Leftover { refused: Vec::new(), deferred: Vec::new(), untried: Vec::new() };
         // No run of refusals may leave a request over that was accepted.
         unsent.sort_by_key(|it| is_accepted(&it.1));
-        while refusals_in_a_row < REFUSALS_IN_A_ROW_MAX
+        while refusals_in_a_row < self.refusals_max
             && let Some((request, answer)) = unsent.pop()
         {
             let body = LazyCell::new(|| Bytes::from(request.encode()));
             let mut halves = request.halve();
             if answer.is_some() || body.len() <= self.size_limit.bytes() || halves.is_none() {
                 let is_first = origin == Origin::New && tally.accepted + tally.refused == 0;
-                let Attempt { outcome, has_stalled } =
+                let attempt =
                     self.send((|| Bytes::clone(&body), request.tenant()), answer, is_first).await;
-                match outcome {
+                if self.is_about_tenant(&attempt, request.tenant()) {
+                    tally.count_failure(&attempt);
+                    self.give_up_on_tenant((&request, &attempt), &mut unsent, &mut left);
+                    continue;
+                }
+                match attempt.outcome {
                     Outcome::Refused(_) => return Err(self.refusal()),
                     Outcome::TooLarge(reason) if halves.is_some() => {
                         self.size_limit.suspect(body.len(), reason, unsent.len());
@@ -250,30 +296,28 @@ impl Delivery {
                         self.size_limit.note_accepted(unsent.len());
                         (tally.accepted, refusals_in_a_row, halves) = (tally.accepted + 1, 0, None);
                     }
-                    failure => {
+                    ref failure => {
                         let is_retry = matches!(failure, Outcome::Retry { .. });
-                        (tally.refused, tally.is_retry_asked) =
-                            (tally.refused + 1, tally.is_retry_asked || is_retry);
-                        tally.foreign += u32::from(matches!(failure, Outcome::Foreign(_)));
                         refusals_in_a_row += if is_retry { REFUSALS_PER_RETRY } else { 1 };
                         let may_scatter =
                             !tally.has_stalled || matches!(origin, Origin::SetAside(_));
-                        tally.has_stalled |= has_stalled;
+                        tally.count_failure(&attempt);
                         // Several traces are split, so that a bad one does not take the others with it.
                         let is_split = match request.parts.len() {
-                            1 => halves.is_some() && self.splits_trace(&failure, origin),
-                            _ if has_stalled && may_scatter => {
+                            1 => halves.is_some() && self.splits_trace(failure, origin),
+                            _ if attempt.has_stalled && may_scatter => {
                                 self.size_limit.acquit();
                                 unsent.extend(self.scatter(&request, REQUESTS_MAX).await);
                                 continue;
                             }
-                            _ => !has_stalled,
+                            _ => !attempt.has_stalled,
                         };
                         if !is_split {
-                            self.note_failure(&request, &failure, origin)?;
+                            self.note_failure(&request, failure, origin)?;
                             self.size_limit.acquit();
                             drop(body);
-                            failed.push(request);
+                            if is_retry { &mut left.deferred } else { &mut left.refused }
+                                .push(request);
                             halves = None;
                         }
                     }
@@ -282,8 +326,41 @@ impl Delivery {
             unsent.extend(halves.into_iter().flatten().rev().map(|half| (half, None)));
         }
         self.conclude(&tally, origin)?;
-        let untried = unsent.into_iter().rev().map(|it| it.0).collect();
-        Ok((tally, Leftover { failed, untried }))
+        left.untried.extend(unsent.into_iter().rev().map(|it| it.0));
+        Ok((tally, left))
+    }
+
+    /// Whether an `attempt` has failed in a way that smaller requests for its `tenant` would too. Any sender can name a tenant that
+    /// the backend does not know, so not even a refusal of the credentials stops an export by tenants.
+    fn is_about_tenant(&self, attempt: &Attempt, tenant: &Tenant) -> bool {
+        self.client.names_tenants()
+            && match attempt.outcome {
+                Outcome::Refused(_) | Outcome::Unreachable(_) => true,
+                _ if attempt.has_stalled => {
+                    let accepted_at = self.client.standings.of(tenant).accepted_at;
+                    accepted_at.is_none_or(|it| it.elapsed() > self.client.timeout)
+                }
+                Outcome::Retry { after, .. } => !after.is_zero(),
+                _ => false,
+            }
+    }
+
+    /// Leaves the `request` over, and all that is `unsent` for its tenant.
+    fn give_up_on_tenant<'a, T: Spans>(
+        &mut self,
+        (request, attempt): (&Request<'a, T>, &Attempt),
+        unsent: &mut Stack<'a, T>,
+        left: &mut Leftover<'a, T>,
+    ) {
+        self.size_limit.acquit();
+        // One trace may be all that hangs, in a tenant that has no further ones to show that.
+        match attempt.has_stalled && self.refusals_max > 1 {
+            true => left.deferred.extend(request.groups(FIRST_GROUPS)),
+            false => left.untried.extend(request.groups(1)),
+        }
+        let same =
+            unsent.extract_if(.., |it| it.0.tenant() == request.tenant() && !is_accepted(&it.1));
+        left.untried.extend(Vec::from_iter(same).into_iter().rev().map(|it| it.0));
     }
 
     /// The largest request that may be sent right now.
@@ -295,9 +372,15 @@ impl Delivery {
     fn conclude(&mut self, tally: &Tally, origin: Origin) -> Result<(), ExportError> {
         // A suspect whose halves were not all sent has shown nothing.
         self.size_limit.acquit();
+        if self.client.names_tenants() {
+            return Ok(());
+        }
         // A foreign answer means a wrong address only if nothing has ever been accepted. Otherwise it may be
         // a firewall's page for one trace, which must not keep the others back.
-        if tally.foreign > 0 && origin == Origin::New && !self.client.has_accepted.load(Relaxed) {
+        if tally.foreign > 0
+            && origin == Origin::New
+            && self.client.standings.accepted_at().is_none()
+        {
             return Err(self.refusal());
         }
         self.is_accepting = tally.accepted > 0 || self.is_accepting && origin != Origin::New;
@@ -339,9 +422,9 @@ impl Delivery {
     pub fn rest(&self, tally: &Tally) -> Duration {
         match (tally.accepted, tally.is_retry_asked) {
             (1.., _) => Duration::ZERO,
-            (0, false) => REST_PER_REFUSAL * tally.refused,
+            (0, false) => tally.rest_for_refusals(),
             (0, true) => {
-                backoff(self.unavailable_batches, BACKOFF_MAX).max(REST_PER_REFUSAL * tally.refused)
+                backoff(self.unavailable_batches, BACKOFF_MAX).max(tally.rest_for_refusals())
             }
         }
     }
@@ -393,7 +476,7 @@ impl Delivery {
     }
 
     /// Sends `body` for as long as the backend cannot be reached, which is never the fault of the spans. The first
-    /// request of a batch is also repeated once if the backend asks for that.
+    /// request of a batch is also repeated once if the backend asks for that. A tenant's request is never repeated here.
     async fn send(
         &mut self,
         (body, tenant): (impl Fn() -> Bytes, &Tenant),
@@ -419,11 +502,12 @@ impl Delivery {
             self.last_failure = reason.into();
             let mut pause = backoff(attempts, BACKOFF_MAX);
             match attempt.outcome {
-                Outcome::Unreachable(_) => {}
                 _ if attempt.has_stalled => {
                     self.client.disconnect();
                     return attempt;
                 }
+                _ if self.client.names_tenants() => return attempt,
+                Outcome::Unreachable(_) => {}
                 Outcome::Retry { .. } => {
                     pause = pause.max(self.client.pause.remaining());
                     if !std::mem::take(&mut may_repeat) {

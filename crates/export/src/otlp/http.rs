@@ -24,7 +24,7 @@ pub const ANSWER_BYTES_MAX: usize = 4 << 20;
 /// Clones share their connections.
 #[derive(Clone)]
 pub struct Client {
-    pool: Arc<Mutex<reqwest::Client>>,
+    pool: Arc<Mutex<Arc<reqwest::Client>>>,
     target: Arc<Target>,
     url: Url,
 }
@@ -53,23 +53,30 @@ impl Client {
         if !target.has_path {
             add_path(&mut url);
         }
-        Ok(Self { pool: Mutex::new(pool).into(), target: target.clone().into(), url })
+        Ok(Self { pool: Mutex::new(pool.into()).into(), target: target.clone().into(), url })
     }
 
     pub async fn send(&self, body: Bytes, further: HeaderMap) -> Outcome {
-        self.post(body, further).await.unwrap_or_else(|error| {
+        let used = self.pool.lock().unwrap().clone();
+        self.post(&used, body, further).await.unwrap_or_else(|error| {
             // A timeout leaves a connection of HTTP/2 open, and idle ones may lead to the same dead replica.
             if error.is_timeout()
+                && Arc::ptr_eq(&used, &self.pool.lock().unwrap())
                 && let Ok(pool) = new_pool(&self.target)
             {
-                *self.pool.lock().unwrap() = pool;
+                *self.pool.lock().unwrap() = pool.into();
             }
             Outcome::unanswered(&error.without_url())
         })
     }
 
-    async fn post(&self, body: Bytes, further: HeaderMap) -> reqwest::Result<Outcome> {
-        let request = self.pool.lock().unwrap().post(self.url.clone()).headers(further);
+    async fn post(
+        &self,
+        pool: &reqwest::Client,
+        body: Bytes,
+        further: HeaderMap,
+    ) -> reqwest::Result<Outcome> {
+        let request = pool.post(self.url.clone()).headers(further);
         let request = match self.target.is_gzipped {
             true => request.header(CONTENT_ENCODING, "gzip").body(gzip(&body)),
             false => request.body(body),

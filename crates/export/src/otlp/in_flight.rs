@@ -1,4 +1,4 @@
-//! Sends batches ahead while the backend accepts them, and hands them on in their order.
+//! Sends batches ahead while the backend accepts them, and hands them on in their order. [Tenants](super::tenants) go another way.
 //!
 //! Each acceptance lets one more request be in flight, and any other answer leaves only one. So a backend that is
 //! slow gets many requests at once, and one that is unwell gets no more than it would from a single sender.
@@ -23,14 +23,14 @@ pub const REQUESTS_MAX: usize = 32;
 /// Beyond so many batches, or the memory for batches, new traces wait for the answer to the oldest request.
 const ENTRIES_MAX: usize = 4_096;
 
-/// A batch as one request, or as [one for each tenant](super::request::Request::divided). It has none if it is empty or too large.
-pub type Body = Vec<(Tenant, Bytes)>;
+/// A batch as one request. It has none if it is empty or too large.
+pub type Body = Option<Bytes>;
 
 /// A batch, and what has become of it.
 pub struct Entry {
     pub ready: Ready<Body>,
-    /// One for each of its requests. A request without one is still to be sent.
-    pub attempts: Vec<Option<Attempt>>,
+    /// Without one, it is still to be sent.
+    pub attempt: Option<Attempt>,
     is_awaited: bool,
     /// An earlier request has failed since this one was sent, so its own failure would be no news.
     is_outdated: bool,
@@ -40,11 +40,11 @@ pub struct Entry {
 
 impl Entry {
     fn is_accepted(&self) -> bool {
-        !self.attempts.is_empty() && self.attempts.iter().all(is_accepted)
+        is_accepted(&self.attempt)
     }
 
     fn has_stalled(&self) -> bool {
-        self.attempts.iter().flatten().any(|it| it.has_stalled)
+        self.attempt.as_ref().is_some_and(|it| it.has_stalled)
     }
 }
 
@@ -60,7 +60,7 @@ pub struct InFlight {
     /// How many batches were handed on, which is the number of the first entry.
     handed_on: usize,
     /// Each ends with the number of its batch.
-    requests: JoinSet<(usize, Client, Vec<Attempt>)>,
+    requests: JoinSet<(usize, Client, Attempt)>,
     requests_max: usize,
     /// A client that has never connected, and those that have and are idle.
     unused: Client,
@@ -144,25 +144,25 @@ impl InFlight {
         let may_send = !self.is_within_a_trace && self.unused.pause.is_over();
         let (number, body) =
             (self.handed_on + self.entries.len(), std::mem::take(&mut ready.encoded));
-        let is_awaited =
-            may_send && !body.is_empty() && body.iter().all(|it| it.1.len() <= bytes_max);
-        if is_awaited {
+        let body = body.filter(|it| may_send && it.len() <= bytes_max);
+        let is_awaited = body.is_some();
+        if let Some(body) = body {
             let mut client = self.idle.pop().unwrap_or_else(|| self.unused.clone());
             self.requests.spawn(async move {
-                let attempts = client.attempt_all(body).await;
-                (number, client, attempts)
+                let attempt = client.attempt(body, &Tenant::default()).await;
+                (number, client, attempt)
             });
         }
         self.is_within_a_trace = ready.batch.ends_within_a_trace();
         self.end = ready.batch.is_last.then_some(Ok(()));
         self.unaccepted += usize::from(!ready.batch.traces.is_empty());
-        let (attempts, is_outdated, is_overtaken) = Default::default();
-        self.entries.push_back(Entry { ready, attempts, is_awaited, is_outdated, is_overtaken });
+        let (attempt, is_outdated, is_overtaken) = Default::default();
+        self.entries.push_back(Entry { ready, attempt, is_awaited, is_outdated, is_overtaken });
     }
 
-    fn note_answer(&mut self, (number, client, attempts): (usize, Client, Vec<Attempt>)) {
+    fn note_answer(&mut self, (number, client, attempt): (usize, Client, Attempt)) {
         let entry = &mut self.entries[number - self.handed_on];
-        (entry.attempts, entry.is_awaited) = (attempts.into_iter().map(Some).collect(), false);
+        (entry.attempt, entry.is_awaited) = (Some(attempt), false);
         self.idle.push(client);
         if entry.is_accepted() {
             self.unaccepted -= 1;
@@ -183,13 +183,10 @@ impl InFlight {
         }
         self.unaccepted -= 1;
         first.is_overtaken = first.has_stalled() && self.entries.iter().any(Entry::is_accepted);
-        if !first.attempts.iter().any(is_accepted)
-            && !first.attempts.is_empty()
-            && !first.is_overtaken
-        {
+        if first.attempt.is_some() && !first.is_overtaken {
             self.requests_max = 1;
             self.entries.iter_mut().for_each(|entry| entry.is_outdated = true);
-            first.attempts.retain(|_| !first.is_outdated);
+            first.attempt.take_if(|_| first.is_outdated);
         }
         first
     }

@@ -7,8 +7,11 @@
 //! with the checkpoint. They are read from the store again and retried, in the time that new traces leave. Those that
 //! it refuses while it accepts others are `set_aside` instead, so that retention need not wait for them. If early pieces
 //! are lost from either, `mending` makes their traces whole.
+//!
+//! If requests name their tenants, `tenants` takes the place of `in_flight` and keeps a backlog for each.
 
 mod backlog;
+mod by_tenant;
 mod client;
 mod delivery;
 mod foreign_encoding;
@@ -28,8 +31,11 @@ mod request;
 mod response;
 mod set_aside;
 mod size_limit;
+mod standing;
+mod takeover;
 mod target;
 mod tenant_header;
+mod tenants;
 mod variables;
 
 use std::cell::Cell;
@@ -42,25 +48,26 @@ use futures::FutureExt;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
-use self::backlog::{Stretch, backoff};
-use self::client::Client;
-use self::delivery::{Delivery, Origin, Stack, Tally, groups_if_overtaken};
-use self::in_flight::{Body, Entry, InFlight, is_accepted};
+use self::backlog::{STRETCHES_MAX, Stretch, Terms, backoff};
+use self::client::{Attempt, Client};
+use self::delivery::{Delivery, Origin, Tally, groups_if_overtaken};
+use self::in_flight::{Body, Entry, InFlight};
+use self::losses::BacklogLosses;
 pub use self::losses::Losses;
 use self::mending::{Mending, Pace};
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
 use self::request::{Request, Spans};
+use self::standing::Standings;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::tenant_header::tenant_header_name;
+use self::tenants::Pool;
 pub use self::variables::Variable;
-use crate::claim::{Claim, Identity};
 use crate::loss::Loss;
 use crate::position::Position;
 use crate::reading::{BATCH_BYTES, Batch, Batches, Reread, Sizes, Source, read_again};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
-use crate::trace::ExportedTrace;
 use crate::unavailable::retry_while_unavailable;
 use crate::{ExportError, Health, Selection, early};
 
@@ -68,6 +75,7 @@ use crate::{ExportError, Health, Selection, early};
 const BATCH_BYTES_MIN: usize = 256 << 10;
 /// The backlog has a turn of this length between two batches of new traces.
 const RETRY_TURN: Duration = Duration::from_millis(500);
+const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end of a store, so many refusals in a row show that the backend refuses everything.
 const LAST_REFUSALS_MAX: u32 = 10_000;
 
@@ -104,6 +112,11 @@ struct Exporter<'a> {
     is_caught_up: bool,
     backlog_rests_until: Instant,
     mending_pace: Pace,
+    /// The reader's position, which lacks these losses.
+    read_position: Position,
+    backlog_losses: BacklogLosses,
+    /// When it last looked whether retention has deleted unpinned stretches.
+    expired_at: Instant,
 }
 
 impl Settings {
@@ -153,75 +166,27 @@ pub async fn run(
         early::check(store, manifest).await?;
     }
     retry_while_unavailable(async || register(store, manifest, &settings).await).await?;
-    let shares = (claim(store, manifest, &settings).await?, settings.shares);
+    let shares = (takeover::claim(store, manifest, &settings).await?, settings.shares);
     early::declare(store, manifest, &shares.0.name, settings.selection.is_early).await?;
     let losses = Arc::<Mutex<Losses>>::default();
     let (noted, name) = (losses.clone(), shares.0.name.clone());
     // An acceptance shows that the address is right for the whole process, whichever shares it runs later.
-    let has_accepted = Arc::default();
+    let (standings, pool) = (Standings::default(), Pool::within(settings.shares.memory_bytes));
     let selection = settings.selection.clone();
     let export = async move |job: &Job| {
         let mut client = Client::new(&settings.target)?;
-        client.has_accepted = Arc::clone(&has_accepted);
-        export(job, client, &settings, &noted).await
+        client.standings = standings.clone();
+        export(job, (client, pool.clone()), &settings, &noted).await
     };
     sharing::run((store, manifest, selection), shares, health, export).await?;
     let losses = Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() };
     Ok(retry_while_unavailable(async || losses.and_recorded(store, &name).await).await?)
 }
 
-/// Takes the export's name for its target, which displaces every process that has another.
-async fn claim(
-    store: &Store,
-    manifest: &Manifest,
-    settings: &Settings,
-) -> Result<Claim, ExportError> {
-    let mut claim = Claim::new(store, ExporterName::Otlp(settings.name.clone()));
-    claim.accepts_any_peer = settings.is_same_backend;
-    let target = &settings.target;
-    // Two processes that select different traces must not share a checkpoint either. The lower half stands for the query.
-    let selection = settings.selection.hash() & !u32::from(u16::MAX);
-    let identity = Identity {
-        target: target.identity(manifest.id) ^ selection,
-        peer: target.peer(manifest.id),
-    };
-    let fingerprint = target.fingerprint(manifest.id);
-    let holder = retry_while_unavailable(async || claim.holder().await).await?;
-    let begun =
-        retry_while_unavailable(async || Progress::targets_begun(store, &claim.name).await).await?;
-    // An earlier release moves the checkpoints to a new target and leaves the holder. So the holder counts only for what
-    // the checkpoints cannot tell.
-    let has_another_query =
-        holder.is_some_and(|it| target.differs_only_by_query(it ^ selection, manifest.id));
-    let has_other_peer =
-        retry_while_unavailable(async || claim.has_other_peer(identity).await).await?;
-    if begun.iter().any(|&it| it != fingerprint || has_another_query || has_other_peer) {
-        settings.allow_takeover()?;
-    }
-    if !settings.is_same_backend
-        && !begun.is_empty()
-        && retry_while_unavailable(async || claim.is_returning(identity).await).await?
-    {
-        return Err(ExportError::Refused(format!(
-            "since this target last had the checkpoint {}, traces were sent to another, and this one would \
-             lack them; give each target a --name of its own, or --same-backend if both are one",
-            settings.name
-        )));
-    }
-    // A request without spans has no tenant to name.
-    if (has_other_peer || holder.is_some_and(|it| it != identity.target))
-        && target.tenant_header.is_none()
-    {
-        probe::await_admission(Client::new(target)?).await?;
-    }
-    retry_while_unavailable(async || claim.take(identity).await).await?;
-    Ok(claim)
-}
-
 /// Exports one share. If that is finished and lacks spans, it notes that in `losses`.
 async fn export(
     job: &Job,
-    client: Client,
+    (client, pool): (Client, Pool),
     settings: &Settings,
     losses: &Mutex<Losses>,
 ) -> Result<Ended, ExportError> {
@@ -241,9 +206,9 @@ async fn export(
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     saved.position.loss.log_total(*share);
-    let progress = Progress { target, ..saved };
+    let progress = Progress { target, ..saved }.for_tenants(client.names_tenants());
     let checkpoint = (registration.log.clone(), &progress.pieces_set_aside[..]);
-    let set_aside = &set_aside::Queue::open(store, &exporter, *share, checkpoint).await?;
+    let set_aside = &set_aside::Queue::open(&job.source, checkpoint).await?;
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
@@ -253,6 +218,9 @@ async fn export(
         },
         delivery,
         logged_loss: progress.position.loss,
+        read_position: progress.position,
+        backlog_losses: BacklogLosses::default(),
+        expired_at: Instant::now(),
         progress,
         registration,
         set_aside,
@@ -262,8 +230,14 @@ async fn export(
     };
     exporter.save().await?;
     let (is_over, second_delivery) = (Cell::new(false), exporter.delivery.beside());
+    let follow = async {
+        match client.names_tenants() {
+            true => exporter.follow_by_tenant(pool, patience).await,
+            false => exporter.follow(client).await,
+        }
+    };
     let (has_ended, ()) = tokio::try_join!(
-        exporter.follow(client).inspect(|_| is_over.set(true)),
+        follow.inspect(|_| is_over.set(true)),
         set_aside.keep_retrying(second_delivery, job, &is_over),
     )?;
     if !has_ended {
@@ -279,17 +253,12 @@ async fn export(
     Ok(Ended::Finished)
 }
 
-/// The requests of a batch, unless it is empty or far over `bytes_max`.
-fn encode(batch: &Batch, bytes_max: usize, by_tenant: bool) -> Body {
-    let whole = Request::of(&batch.traces, 0).filter(|_| batch.bytes < 2 * bytes_max);
-    let requests = whole.map(|it| it.divided(by_tenant)).unwrap_or_default();
-    let encode = |request: &Request| {
-        let bytes = batch.bytes.min(request.whole_bytes());
-        let mut body = Vec::with_capacity(bytes + bytes / 16);
-        Spans::encode(&request.parts, &mut body);
-        (request.tenant().clone(), body.into())
-    };
-    requests.iter().map(encode).collect()
+/// The request of a batch, unless it is empty or far over `bytes_max`.
+fn encode(batch: &Batch, bytes_max: usize) -> Body {
+    let request = Request::of(&batch.traces, 0).filter(|_| batch.bytes < 2 * bytes_max)?;
+    let mut body = Vec::with_capacity(batch.bytes + batch.bytes / 16);
+    Spans::encode(&request.parts, &mut body);
+    Some(body.into())
 }
 
 impl Exporter<'_> {
@@ -297,32 +266,25 @@ impl Exporter<'_> {
     /// share is given up before that.
     async fn follow(&mut self, client: Client) -> Result<bool, ExportError> {
         let (Job { source, health, .. }, sizes) = (self.job, self.sizes);
-        let by_tenant = client.names_tenants();
-        let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes, by_tenant);
+        let encode = move |batch: &Batch| encode(batch, sizes.piece_bytes);
         let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
         let mut in_flight = InFlight::new(batches, client, health.clone());
         while !self.job.is_given_up() || in_flight.drains() {
-            let Entry { ready, attempts, is_overtaken, .. } =
+            let Entry { ready, attempt, is_overtaken, .. } =
                 in_flight.next(self.delivery.allowed_bytes()).await?;
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
-                let mut requests = self.delivery.divide(&request, attempts);
-                if is_overtaken && set_aside::fits(&request) {
-                    let groups = groups_if_overtaken(&request, self.set_aside.is_busy());
-                    self.set_overtaken_aside(&mut requests, groups).await;
-                }
-                if !requests.is_empty() {
-                    let tally = self.deliver(&request, requests, Origin::New).await?;
+                if !(is_overtaken && self.set_overtaken_aside(&request, &attempt).await) {
+                    let tally =
+                        self.deliver(&request, attempt, (Origin::New, Terms::default())).await?;
                     rest = self.delivery.rest(&tally);
                 }
             }
             health.note_progress();
-            // The follower does not know what has become of the backlog.
-            let refused_spans = self.progress.position.loss.refused_spans;
-            let loss = Loss { refused_spans, ..batch.position.loss };
-            (self.progress.position, self.is_caught_up) =
-                (Position { loss, ..batch.position }, batch.caught_up_at.is_some());
+            (self.read_position, self.is_caught_up) =
+                (batch.position, batch.caught_up_at.is_some());
+            self.progress.position = self.backlog_losses.applied_to(batch.position);
             if batch.is_last {
                 return Ok(true);
             }
@@ -340,40 +302,50 @@ impl Exporter<'_> {
         self.save().await.map(|()| false)
     }
 
-    /// Takes those of the `requests` out that were not accepted, if they can be set aside, to be sent in so many `groups`.
-    async fn set_overtaken_aside(&self, requests: &mut Stack<'_, ExportedTrace>, groups: usize) {
-        let failed = requests.iter().filter(|it| !is_accepted(&it.1));
-        let reason = failed.clone().find_map(|it| it.1.as_ref()?.outcome.failure());
-        let failed = Vec::from_iter(failed.map(|it| Request { parts: it.0.parts.clone(), ..it.0 }));
-        if self.set_aside.add(&failed, groups).await.is_ok() {
-            let traces: usize = failed.iter().map(|it| it.parts.len()).sum();
-            warn!("{traces} traces will be sent again later: {}", reason.unwrap_or_default());
-            requests.retain(|it| is_accepted(&it.1));
+    /// Sets a `request` aside whose `attempt` has stalled while later ones were accepted, and returns whether it could.
+    async fn set_overtaken_aside(&self, request: &Request<'_>, attempt: &Option<Attempt>) -> bool {
+        let groups = groups_if_overtaken(request, self.set_aside.is_busy());
+        let is_set_aside = set_aside::fits(request)
+            && self.set_aside.has_room(request.tenant())
+            && self.set_aside.add(std::slice::from_ref(request), groups).await.is_ok();
+        if is_set_aside {
+            let reason = attempt.as_ref().and_then(|it| it.outcome.failure()).unwrap_or_default();
+            warn!("{} traces will be sent again later: {reason}", request.parts.len());
         }
+        is_set_aside
     }
 
-    /// Sends the `requests` into which `request` was divided. What the backend does not accept goes into the backlog, or is set aside if it fails by itself
-    /// while the backend has shown that it works: by accepting other spans of the request, or any later ones.
-    async fn deliver<'t>(
+    /// Sends `request`, unless it has this `answer`. What the backend does not accept goes into the backlog. It is set aside or unpinned
+    /// if it fails by itself while the backend has shown that it works: by accepting other spans of the request, or any later ones.
+    async fn deliver(
         &mut self,
-        request: &Request<'t>,
-        requests: Stack<'t, ExportedTrace>,
-        origin: Origin,
+        request: &Request<'_>,
+        answer: Option<Attempt>,
+        (origin, terms): (Origin, Terms),
     ) -> Result<Tally, ExportError> {
-        let (sent, Progress { spans_read, backlog, .. }) = (request.stretch(), &mut self.progress);
-        let (tally, leftover) = self.delivery.deliver(requests, origin).await?;
+        let sent = Stretch { terms, ..request.stretch() };
+        let Progress { spans_read, backlog, .. } = &mut self.progress;
+        let whole = Request { parts: request.parts.clone(), ..*request };
+        let (tally, left) = self.delivery.deliver(vec![(whole, answer)], origin).await?;
         let later_spans = spans_read.saturating_sub(sent.spans_before + sent.spans);
-        let is_backend_well = || tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans;
-        let is_set_aside = !leftover.failed.is_empty()
-            && is_backend_well()
-            && leftover.failed.iter().all(set_aside::fits)
-            && self.set_aside.add(&leftover.failed, tally.next_groups()).await.is_ok();
+        let is_apart = left.failed().next().is_some()
+            && (tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans);
+        let has_room = is_apart && self.set_aside.has_room(request.tenant());
+        let is_set_aside = has_room
+            && left.failed().all(set_aside::fits)
+            && self
+                .set_aside
+                .add_apart([&left.refused, &left.deferred], tally.next_groups())
+                .await
+                .is_ok();
         if !is_set_aside {
             let failures = if let Origin::Backlog(failures) = origin { failures } else { 0 };
-            let failed = request.stretches_of(&leftover.failed).into_iter();
-            failed.for_each(|it| backlog.insert(it.postponed(failures)));
+            let terms = Terms { is_unpinned: terms.is_unpinned || is_apart && !has_room, ..terms };
+            let failed = request.stretches_of(left.failed()).into_iter();
+            failed.for_each(|it| backlog.insert(Stretch { terms, ..it }.postponed(failures)));
         }
-        request.stretches_of(&leftover.untried).into_iter().for_each(|it| backlog.insert(it));
+        let untried = request.stretches_of(&left.untried).into_iter();
+        untried.for_each(|it| backlog.insert(Stretch { terms, ..it }));
         if origin != Origin::New && tally.refused == 0 {
             backlog.resume_after(&sent);
         }
@@ -396,13 +368,31 @@ impl Exporter<'_> {
             }
         }
         while began.elapsed() < RETRY_TURN && self.mend().await?.is_some() {}
-        self.progress.backlog.shrink();
+        self.progress.backlog.shrink_to(STRETCHES_MAX);
+        self.expire().await;
         Ok(())
+    }
+
+    /// Gives up the unpinned stretches that retention has deleted, if that is due.
+    async fn expire(&mut self) {
+        let Self { progress, backlog_losses, job, .. } = self;
+        if self.expired_at.elapsed() > EXPIRY_INTERVAL
+            && progress.backlog.has_unpinned()
+            && let Ok(low_watermark) = job.source.store.low_watermark().await
+        {
+            for stretch in progress.backlog.take_expired(low_watermark.window) {
+                backlog_losses.add_reread(&stretch, (stretch.spans, true), &job.health);
+            }
+            progress.position = backlog_losses.applied_to(self.read_position);
+            self.expired_at = Instant::now();
+        }
     }
 
     /// Makes one attempt with what is due at `now` in the backlog, or else with what is set aside or is to be mended.
     async fn retry_any(&mut self, now: Instant) -> Result<Option<Tally>, ExportError> {
-        if let Some(stretch) = self.progress.backlog.take_due(now) {
+        if self.progress.tenants.is_none()
+            && let Some(stretch) = self.progress.backlog.take_due(now)
+        {
             return self.retry(stretch).await.map(Some);
         }
         match self.set_aside.retry(now, &mut self.delivery, self.job).await? {
@@ -411,8 +401,16 @@ impl Exporter<'_> {
         }
     }
 
+    /// How many spans the backend has failed to take that are in a backlog.
+    fn owed_spans(&self) -> u64 {
+        self.progress
+            .tenants
+            .as_ref()
+            .map_or_else(|| self.progress.backlog.spans(), |it| it.owed_spans)
+    }
+
     fn waiting_spans(&self) -> u64 {
-        self.progress.backlog.spans() + self.set_aside.spans()
+        self.owed_spans() + self.set_aside.spans()
     }
 
     /// Passes over all that is waiting until none is left, or a pass has brought only refusals. A backend that asks for
@@ -447,7 +445,7 @@ impl Exporter<'_> {
         }
         let Progress { mending, position, backlog, .. } = &mut self.progress;
         mending.take_if(|it| it.start >= position.checkpoint);
-        backlog.shrink();
+        backlog.shrink_to(STRETCHES_MAX);
         self.save().await?;
         let spans = match self.waiting_spans() {
             0 if self.progress.mending.is_none() => return Ok(()),
@@ -464,31 +462,27 @@ impl Exporter<'_> {
     /// Sends the first batch of a stretch again, and puts what remains of it back into the backlog.
     async fn retry(&mut self, stretch: Stretch) -> Result<Tally, ExportError> {
         let range = (stretch.start..stretch.end, self.progress.position);
-        let Reread { traces, goes_on_at, may_lack_pieces } =
-            read_again(&self.job.source, range, self.sizes).await?;
-        if may_lack_pieces {
+        let source = self.job.source.as_selected_by(stretch.terms.selection);
+        let Reread { traces, goes_on_at, may_lack_pieces, has_gaps } =
+            read_again(&source, range, self.sizes).await?;
+        // The loss of an unpinned stretch is reported. To mend it would repeat other traces for as long as some are refused.
+        if may_lack_pieces && !stretch.terms.is_unpinned {
             let end = goes_on_at.unwrap_or(stretch.end);
             self.progress.lose_pieces((stretch.start.window, end.window));
         }
         let request = Request::of(&traces, stretch.spans_before);
-        let read = request.as_ref().map_or(0, Request::span_count);
-        let (backlog, spans) = (&mut self.progress.backlog, stretch.spans.saturating_sub(read));
-        match goes_on_at {
-            Some(start) => {
-                let spans_before = stretch.spans_before + read;
-                backlog.insert(Stretch { start, spans_before, spans, ..stretch });
-            }
-            None if spans > 0
-                && !self.job.source.is_done_by_another(stretch.start.window).await? =>
-            {
-                self.job.health.count_expired(spans);
-                self.progress.position.loss.refused_spans += spans;
-            }
-            None => {}
+        let rest = stretch.after(request.as_ref().map_or(0, Request::span_count), goes_on_at);
+        rest.into_iter().for_each(|it| self.progress.backlog.insert(it));
+        let missing = rest.err().unwrap_or(0);
+        if (missing > 0 || has_gaps)
+            && (stretch.terms.is_unpinned
+                || !source.is_done_by_another(stretch.start.window).await?)
+        {
+            self.backlog_losses.add_reread(&stretch, (missing, has_gaps), &self.job.health);
+            self.progress.position = self.backlog_losses.applied_to(self.read_position);
         }
         let Some(request) = request else { return Ok(Tally::default()) };
-        let requests = self.delivery.divide(&request, Vec::new());
-        self.deliver(&request, requests, Origin::Backlog(stretch.failures)).await
+        self.deliver(&request, None, (Origin::Backlog(stretch.failures), stretch.terms)).await
     }
 
     /// Takes the [mending] one batch on, unless there is none, or it must wait for the export or for the backend.
@@ -505,12 +499,17 @@ impl Exporter<'_> {
         let Reread { traces, goes_on_at, .. } = read_again(&source, range, self.sizes).await?;
         let mut tally = Tally::default();
         if let Some(request) = Request::of(&traces, 0) {
-            let requests = self.delivery.divide(&request, Vec::new());
-            let leftover;
-            (tally, leftover) = self.delivery.deliver(requests, Origin::Backlog(0)).await?;
-            let unsent = Vec::from_iter(leftover.failed.into_iter().chain(leftover.untried));
+            // A tenant that fails must not keep the mending of the others waiting.
+            let (client, mut requests) = (&self.delivery.client, self.delivery.divide(&request));
+            let is_well = client.names_tenants() && !client.standings.well().is_empty();
+            let is_failing =
+                |it: &mut (Request, _)| is_well && client.standings.of(it.0.tenant()).failures > 0;
+            let mut unsent = Vec::from_iter(requests.extract_if(.., is_failing).map(|it| it.0));
+            let left;
+            (tally, left) = self.delivery.deliver(requests, Origin::Backlog(0)).await?;
+            unsent.extend(left.refused.into_iter().chain(left.deferred).chain(left.untried));
             let is_done = unsent.is_empty()
-                || (tally.accepted > 0 || self.delivery.is_accepting)
+                || (tally.accepted > 0 || self.delivery.is_accepting || is_well)
                     && self.set_aside.add(&unsent, tally.next_groups()).await.is_ok();
             if !is_done {
                 self.mending_pace.postpone();
@@ -545,6 +544,9 @@ impl Exporter<'_> {
     /// Saves the progress, unless another process of the export has got further.
     async fn save(&mut self) -> Result<(), ExportError> {
         self.take_inventory();
+        // Retention too can empty the backlog, while the backend is still down.
+        let is_caught_up = self.is_caught_up
+            && (self.owed_spans() == 0 || self.progress.backlog.pinned().next().is_none());
         let Self { delivery, registration, progress, logged_loss, job, .. } = self;
         let Job { health, source, claim, .. } = job;
         let known = (progress.has_rejections, progress.has_losses);
@@ -560,7 +562,7 @@ impl Exporter<'_> {
         let logging = progress.position.loss.delay_exit(*logged_loss).await;
         while registration.saved.as_ref() != Some(progress) {
             claim.confirm().await?;
-            if registration.saved.as_ref().is_some_and(|it| it.spans_read < progress.spans_read) {
+            if delivery.client.standings.accepted_at().is_some() {
                 // The checkpoint must not wait for room that only it can make. The next save tries again.
                 _ = claim.note_sending().await;
             }
@@ -573,8 +575,7 @@ impl Exporter<'_> {
         }
         progress.position.loss.log_beyond(logged_loss);
         drop(logging);
-        // Retention too can empty the backlog, while the backend is still down.
-        if self.is_caught_up && progress.backlog.spans() == 0 && !health.is_in_trouble() {
+        if is_caught_up && !health.is_in_trouble() {
             retry_while_unavailable(async || registration.note_caught_up().await).await?;
         }
         Ok(())

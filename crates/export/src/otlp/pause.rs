@@ -1,14 +1,12 @@
 //! The pause that a backend has asked for, as with `Retry-After`.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use etg_core::Tenant;
 use tokio::time::sleep;
 
 /// A backend that asks for a longer pause gets this one.
-const PAUSE_MAX: Duration = Duration::from_secs(3_600);
+pub const PAUSE_MAX: Duration = Duration::from_secs(3_600);
 
 /// The time before which no request is sent. Clones share it, so the answer to one request holds all others back at once.
 #[derive(Clone, Default)]
@@ -34,22 +32,5 @@ impl Pause {
         while !self.is_over() {
             sleep(self.remaining()).await;
         }
-    }
-}
-
-/// The pause of each tenant that the backend throttles. Clones share them.
-#[derive(Clone, Default)]
-pub struct TenantPauses(Arc<Mutex<HashMap<Tenant, Pause>>>);
-
-impl TenantPauses {
-    /// Makes the pause of `tenant` last for at least `length` from now.
-    pub fn extend(&self, tenant: &Tenant, length: Duration) {
-        let pauses = &mut *self.0.lock().unwrap();
-        pauses.entry(tenant.clone()).or_default().extend(length);
-        pauses.retain(|_, pause| !pause.is_over());
-    }
-
-    pub fn remaining(&self, tenant: &Tenant) -> Duration {
-        self.0.lock().unwrap().get(tenant).map_or(Duration::ZERO, Pause::remaining)
     }
 }

@@ -1,5 +1,6 @@
 //! Tries a new target before it displaces an exporter that may be working.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,11 +20,26 @@ const BACKOFF_MAX: Duration = Duration::from_secs(10);
 /// of the doubt.
 const RETRIES_MAX: u32 = 10;
 
-/// Waits until the receiver answers a request without spans, and fails if that shows a wrong token or address.
-pub async fn await_admission(mut client: Client) -> Result<(), ExportError> {
+/// Waits until the receiver answers a request without spans, and fails if that shows a wrong token or address for all of
+/// the `tenants`. The backend may have dropped some of those since it accepted them.
+pub async fn await_admission(
+    mut client: Client,
+    tenants: BTreeSet<Tenant>,
+) -> Result<(), ExportError> {
+    let mut admission = Ok(());
+    for tenant in tenants {
+        admission = try_for(&mut client, &tenant).await;
+        if admission.is_ok() {
+            break;
+        }
+    }
+    admission
+}
+
+async fn try_for(client: &mut Client, tenant: &Tenant) -> Result<(), ExportError> {
     let mut retries = 0;
     for attempt in 0.. {
-        let reason = match client.send(Bytes::from_static(NO_SPANS), &Tenant::default()).await {
+        let reason = match client.send(Bytes::from_static(NO_SPANS), tenant).await {
             Outcome::Refused(reason) | Outcome::Foreign(reason) => {
                 return Err(ExportError::Refused(format!("the receiver answered {reason}")));
             }

@@ -7,8 +7,9 @@ use etg_store::{Checkpoint, ExporterName, Manifest, Share, Store, StoreError};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
-use super::backlog::Backlog;
+use super::backlog::{Backlog, Terms};
 use super::mending::Mending;
+use super::tenants::Ledger;
 use crate::loss::Loss;
 use crate::position::Position;
 use crate::reading::Source;
@@ -23,7 +24,11 @@ pub struct Progress {
     /// Every span before this was accepted, is set aside, or is in the backlog.
     pub position: Position,
     pub spans_read: u64,
+    /// With `tenants`, this is only their [cover](Ledger::cover).
     pub backlog: Backlog,
+    /// It is there if requests name their tenants.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tenants: Option<Ledger>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mending: Option<Mending>,
     /// The names of the objects in which early pieces are set aside, by which a later run notices that one is lost.
@@ -48,6 +53,7 @@ impl Progress {
             position,
             spans_read: 0,
             backlog: Backlog::default(),
+            tenants: None,
             mending: None,
             pieces_set_aside: Vec::new(),
             has_losses: false,
@@ -65,9 +71,29 @@ impl Progress {
         self.mending = Some(Mending::after_loss(self.mending, windows));
     }
 
-    /// The oldest place that it may yet have to read.
+    /// The same progress for an export whose requests name tenants, or do not.
+    pub fn for_tenants(mut self, names_tenants: bool) -> Self {
+        match (names_tenants, self.tenants.take()) {
+            (false, None) => {}
+            (false, Some(ledger)) => self.backlog = ledger.into_backlog(),
+            (true, ledger) => {
+                let common = std::mem::take(&mut self.backlog);
+                let ledger = ledger.unwrap_or(Ledger { common, ..Ledger::default() });
+                (self.backlog, self.tenants) = (ledger.cover(), Some(ledger));
+            }
+        }
+        self
+    }
+
+    fn change_terms(&mut self, change: impl Fn(&mut Terms)) {
+        self.backlog.change_terms(&change);
+        self.tenants.iter_mut().for_each(|it| it.change_terms(&change));
+    }
+
+    /// The oldest place that retention keeps for it.
     pub fn oldest_needed(&self) -> Checkpoint {
-        let starts = self.backlog.start().into_iter().chain(self.mending.map(|it| it.start));
+        let starts =
+            self.backlog.pinned().map(|it| it.start).chain(self.mending.map(|it| it.start));
         starts.fold(self.position.checkpoint, Ord::min)
     }
 
@@ -76,22 +102,22 @@ impl Progress {
         (self.target, self.spans_read) == (0, 0)
     }
 
-    /// The targets to which the shares of the export `name` have sent anything of this store. A first attempt with a wrong
-    /// token or path has only registered, and does not count.
-    pub async fn targets_begun(store: &Store, name: &ExporterName) -> Result<Vec<u32>, StoreError> {
+    /// That of each share of the export `name` that has sent anything of this store. A first attempt with a wrong token or
+    /// path has only registered, and does not count.
+    pub async fn begun(store: &Store, name: &ExporterName) -> Result<Vec<Self>, StoreError> {
         let mut shares = BTreeSet::from_iter(Share::all(store.share_count(name, 1).await?));
-        let mut targets = Vec::new();
+        let mut begun = Vec::new();
         while let Some(share) = shares.pop_last() {
             match Registration::<Self>::open(store, name, share).await?.saved {
                 None => shares.extend(share.parent()),
                 Some(Self { spans_read: 0, .. }) => {}
                 Some(saved) => match store.check_history(&saved.position.history).await {
                     Err(StoreError::Diverged(_)) => {}
-                    checked => targets.push(checked.map(|()| saved.target)?),
+                    checked => begun.push(checked.map(|()| saved)?),
                 },
             }
         }
-        Ok(targets)
+        Ok(begun)
     }
 
     /// The progress of the share, or else of the one that it was cut from. If the export cannot go on from that, it begins anew.
@@ -106,10 +132,16 @@ impl Progress {
             let Some(mut saved) = retry_while_unavailable(open).await?.saved else { continue };
             if ancestor != *share {
                 saved.position.loss = Loss::default();
-                // A backlog counts the spans of its own share, so a half goes back to where that begins.
-                if let Some(start) = std::mem::take(&mut saved.backlog).start() {
-                    (saved.position.checkpoint, saved.position.output_before_min) = (start, 0);
-                }
+                // Each half finds its own spans in the same places.
+                saved.change_terms(|it| it.is_estimate = true);
+            }
+            // What an earlier selection has chosen is not judged again.
+            if let Some(earlier) =
+                saved.position.selection.filter(|&it| it != source.router.selection.hash())
+            {
+                saved.change_terms(|it| {
+                    (it.selection, it.is_estimate) = (it.selection.or(Some(earlier)), true)
+                });
             }
             match saved.position.checked(source).await {
                 Err(error @ StoreError::Diverged(_)) => {

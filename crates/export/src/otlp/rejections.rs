@@ -47,6 +47,13 @@ impl Rejections {
         }
     }
 
+    /// Moves all of `other` here.
+    pub fn take_over(&mut self, other: &mut Self) {
+        for Report { rejected_spans, reason, traces } in other.0.drain(..) {
+            self.add(rejected_spans, &traces, &reason);
+        }
+    }
+
     /// Makes the reports durable, which must happen before a checkpoint passes their spans.
     pub async fn save(&mut self, log: &CheckpointLog) -> Result<(), StoreError> {
         for report in self.0.drain(..) {

@@ -19,6 +19,8 @@ use crate::unavailable::retry_while_unavailable;
 
 /// A batch is also closed when it has been filling for this long.
 const BATCH_TIME: Duration = Duration::from_millis(200);
+/// The same for one that is read again, which includes opening its first part.
+const REREAD_TIME: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle follower checks that the part it is waiting for has not been lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -191,6 +193,8 @@ pub struct Reread {
     pub goes_on_at: Option<Checkpoint>,
     /// Early pieces may be gone from it, whose spans the export may have left out of later output.
     pub may_lack_pieces: bool,
+    /// Something of what it has passed was deleted or given up.
+    pub has_gaps: bool,
 }
 
 /// Reads the first batch of a `range` again, without what retention has deleted since.
@@ -218,9 +222,9 @@ pub async fn read_again(
         });
         match next.await {
             Ok(Next::Page(mut trace)) if trace.start < range.end => {
-                // Nearly all of a long range may be left out.
-                let has_taken_long = trace.start > range.start && started.elapsed() > BATCH_TIME;
-                if bytes >= sizes.batch_bytes || has_taken_long && traces.is_empty() {
+                // Nearly all of a long range may be left out, or it may have very many small parts.
+                let has_taken_long = trace.start > range.start && started.elapsed() > REREAD_TIME;
+                if bytes >= sizes.batch_bytes || has_taken_long {
                     break Some(trace.start);
                 }
                 bytes += sizes.added_by(&trace, &mut contexts);
@@ -241,5 +245,6 @@ pub async fn read_again(
         }
     };
     let may_lack_pieces = early.sends_pieces_of(window) && (has_expired || reader.early != early);
-    Ok(Reread { traces, goes_on_at, may_lack_pieces })
+    let has_gaps = has_expired || !reader.expired.0.is_zero() || reader.output.parts_given_up() > 0;
+    Ok(Reread { traces, goes_on_at, may_lack_pieces, has_gaps })
 }

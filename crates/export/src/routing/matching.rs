@@ -27,18 +27,19 @@ pub struct Output {
     pub is_met: bool,
 }
 
-/// The outputs of `part` that meet the `condition`, or may follow an earlier output that has.
+/// The outputs of `part` that meet the `condition`, or may follow an earlier output that has. Without one, all meet it.
 pub async fn read(
     part: &mut OpenPart,
     format: Format,
-    condition: &Arc<SpanCondition>,
+    condition: Option<&Arc<SpanCondition>>,
 ) -> Result<Vec<Output>, StoreError> {
     let mut outputs = Vec::<Output>::new();
     part.rewind();
     let pages = stream::iter(std::iter::from_fn(|| part.next_page().transpose()));
     let read = pages.map(async |page| {
-        let (page, condition) = (page?, condition.clone());
-        let reading = tokio::task::spawn_blocking(move || read_page(&page, format, &condition));
+        let (page, condition) = (page?, condition.cloned());
+        let reading =
+            tokio::task::spawn_blocking(move || read_page(&page, format, condition.as_deref()));
         reading.await.expect("a panic ends the process")
     });
     let mut read = read.buffered(PAGES_AT_ONCE);
@@ -60,10 +61,11 @@ pub async fn read(
 fn read_page(
     page: &StoredPage,
     format: Format,
-    condition: &SpanCondition,
+    condition: Option<&SpanCondition>,
 ) -> Result<Vec<Output>, StoreError> {
     let encoder = Encoder::new(format, page.plan().rules_as_planned());
-    let mut matcher = Matcher { format, condition, encoder, scanners: HashMap::new() };
+    let mut matcher =
+        condition.map(|condition| Matcher { format, condition, encoder, scanners: HashMap::new() });
     let (mut outputs, mut is_within_a_trace) = (Vec::<Output>::new(), false);
     let no_notes = Arc::<TraceNotes>::default();
     page.walk(|element, _, contexts| {
@@ -75,11 +77,12 @@ fn read_page(
             let id = trace_id(format, element).ok_or_else(|| page.damaged())?;
             let notes = page.notes(id).unwrap_or_else(|| no_notes.clone());
             let section = page.section.for_exporters(&notes);
-            outputs.push(Output { id, section, notes, is_met: false });
+            outputs.push(Output { id, section, notes, is_met: matcher.is_none() });
         }
         let output = outputs.last_mut().expect("a trace has begun");
-        output.is_met =
-            output.is_met || !output.section.is_late() && matcher.meets(element, contexts)?;
+        if let Some(matcher) = matcher.as_mut().filter(|_| !output.is_met) {
+            output.is_met = !output.section.is_late() && matcher.meets(element, contexts)?;
+        }
         Ok::<_, StoreError>(())
     })?;
     outputs.retain(|it| it.is_met || it.section.is_late() || it.notes.supersedes);

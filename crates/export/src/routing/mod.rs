@@ -111,7 +111,9 @@ impl Selection {
 pub struct Router {
     pub selection: Selection,
     manifest: Arc<Manifest>,
-    pub chosen: Chosen,
+    pub chosen: Arc<Chosen>,
+    /// It stands for an earlier condition, and sends what that has chosen.
+    is_recalling: bool,
 }
 
 /// The courses of the traces in one part.
@@ -143,7 +145,22 @@ impl Router {
         (exporter, share): (&ExporterName, Share),
         selection: Selection,
     ) -> Self {
-        Self { selection, manifest: manifest.clone(), chosen: Chosen::new(store, exporter, share) }
+        let chosen = Chosen::new(store, exporter, share).into();
+        Self { selection, manifest: manifest.clone(), chosen, is_recalling: false }
+    }
+
+    /// A router for output that was judged by an earlier selection, which had this [`hash`](Selection::hash). It repeats that
+    /// selection's choices. The hash tells the classes if it had no condition, and otherwise the choices were saved.
+    pub fn as_before(&self, hash: u32) -> Self {
+        let of = |classes| Selection { classes, condition: None, ..self.selection.clone() };
+        let mut plain = [Classes::Error, Classes::Sampled, Classes::All].into_iter().map(of);
+        let plain = plain.find(|it| it.hash() == hash);
+        Self {
+            is_recalling: plain.is_none(),
+            selection: plain.unwrap_or_else(|| of(Classes::All)),
+            manifest: self.manifest.clone(),
+            chosen: self.chosen.clone(),
+        }
     }
 
     /// The courses in `part`, whose first page is the next again afterwards. Parts must be judged in their order, but may be
@@ -154,12 +171,20 @@ impl Router {
         sampled_from: WindowId,
         is_own: impl Fn(TraceId) -> bool,
     ) -> Result<Courses, StoreError> {
-        let Some(condition) = &self.selection.condition else {
+        let condition = self.selection.condition.as_ref();
+        if condition.is_none() && !self.is_recalling {
             return Ok(Courses::ByNotes(self.selection.clone(), sampled_from));
-        };
+        }
         let mut outputs = matching::read(part, self.manifest.input, condition).await?;
         outputs.retain(|it| is_own(it.id));
-        let secret = self.manifest.secret();
+        let (secret, window) = (self.manifest.secret(), part.outline().0.window);
+        if self.is_recalling {
+            let own = |it: &matching::Output| key(it.id.key(secret), !it.section.is_sampled());
+            let chosen =
+                self.chosen.find(outputs.iter().map(|it| (Some(window), own(it))).collect());
+            let chosen = chosen.await?;
+            outputs.retain(|it| chosen.contains(&own(it)));
+        }
         let followers = outputs.iter().filter(|it| it.section.is_late() || it.notes.supersedes);
         // A late record follows the trace of its class, and an error trace can only follow a sampled one.
         let followed = |it: &matching::Output| key(it.id.key(secret), it.section == Section::Late);
@@ -180,7 +205,7 @@ impl Router {
                 keys.insert(key(id.key(secret), !section.is_sampled()));
             }
         }
-        self.chosen.add(part.outline().0.window, keys).await;
+        self.chosen.add(window, keys).await;
         Ok(Courses::Listed(courses.into()))
     }
 }

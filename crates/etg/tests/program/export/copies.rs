@@ -147,7 +147,7 @@ fn an_exporter_that_wakes_sends_what_another_has_set_aside_in_place_of_its_own()
     sleeper.runs_until("all traces", || receiver.taken().len() as u64 == 3 + producer.traces);
 }
 
-fn export_with_token(world: &World, receiver: &Receiver, token: &str, flags: &str) -> Process {
+pub fn export_with_token(world: &World, receiver: &Receiver, token: &str, flags: &str) -> Process {
     let command =
         format!("export otlp --store store --to http://127.0.0.1:{} {flags}", receiver.port);
     world.etg_with(&command, &[("OTEL_EXPORTER_OTLP_HEADERS", &format!("token={token}"))])

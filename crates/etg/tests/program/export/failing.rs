@@ -290,6 +290,35 @@ fn good_traces_among_hundreds_that_get_a_503_wait_for_no_needless_rest() {
     assert_searches_a_burst_without_resting(Answer::Unavailable, 300);
 }
 
+/// Each round adds an object that is never accepted, and more refusals than the rests between those allow for.
+#[test]
+fn a_trace_that_has_failed_once_is_sent_again_while_others_keep_being_refused() {
+    for answer in [Answer::Unavailable, Answer::Fail] {
+        let (world, has_failed) = (World::new(1), AtomicBool::new(false));
+        let receiver = Receiver::start(move |_, spans| match Vec::from_iter(spans.keys())[..] {
+            _ if spans.keys().any(|id| id.contains("bad")) => Answer::Invalid,
+            [id] if id.ends_with("600d") && has_failed.swap(true, SeqCst) => Answer::Accept,
+            _ if spans.keys().any(|id| id.ends_with("600d")) => answer,
+            _ => Answer::Accept,
+        });
+        let _up = world.up_live(shares::IN_TIME);
+        let (_exporter, mut round) = (export(&world, &receiver, "http", ""), 0);
+        wait_for("the trace", || {
+            round += 1;
+            let ids = (0..15)
+                .map(|it| format!("bad{round}f{it}"))
+                .chain((round == 5).then(|| "600d".into()));
+            let ids = ids.chain((0..3).map(|it| format!("{round}f{it}")));
+            world.append(
+                0,
+                String::from_iter(ids.map(|id| format!("{id}|1|1|0|9|svc|op|h|error=1\n"))),
+            );
+            std::thread::sleep(Duration::from_millis(200));
+            receiver.taken().remove(&format!("{:0>32}", "600d"))
+        });
+    }
+}
+
 #[test]
 fn a_trickle_of_traces_that_always_get_a_503_blocks_no_others_nor_the_end() {
     let (world, (receiver, _)) = (World::new(1), picky_backend(Answer::Unavailable));

@@ -53,8 +53,8 @@ pub struct Call {
     pub answer: Answer,
 }
 
-/// Gets the number of earlier calls, and the spans of this one.
-type Script = dyn Fn(usize, &SpanIds) -> Answer + Send + Sync;
+/// Gets the number of earlier calls, and the headers and the spans of this one.
+type Script = dyn Fn(usize, &HeaderMap, &SpanIds) -> Answer + Send + Sync;
 
 #[derive(Clone)]
 struct Service {
@@ -71,7 +71,16 @@ pub struct Receiver {
 
 impl Receiver {
     pub fn start(script: impl Fn(usize, &SpanIds) -> Answer + Send + Sync + 'static) -> Self {
-        let service = Service { script: Arc::new(script), calls: Arc::default() };
+        Self::serve(Arc::new(move |call, _, spans| script(call, spans)))
+    }
+
+    /// Its `script` gets the value of the header `x-tenant`.
+    pub fn of_tenants(script: impl Fn(&str) -> Answer + Send + Sync + 'static) -> Self {
+        Self::serve(Arc::new(move |_, headers, _| script(headers["x-tenant"].to_str().unwrap())))
+    }
+
+    fn serve(script: Arc<Script>) -> Self {
+        let service = Service { script, calls: Arc::default() };
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(1).enable_all().build().unwrap();
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -104,7 +113,7 @@ impl Receiver {
 impl Service {
     fn answer(&self, headers: HeaderMap, request: ExportTraceServiceRequest) -> Answer {
         let mut calls = self.calls.lock().unwrap();
-        let answer = (self.script)(calls.len(), &span_ids([request.clone()]));
+        let answer = (self.script)(calls.len(), &headers, &span_ids([request.clone()]));
         calls.push(Call { at: Instant::now(), headers, request, answer });
         answer
     }

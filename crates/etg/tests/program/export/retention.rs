@@ -65,7 +65,7 @@ impl<'a> ShortLived<'a> {
 }
 
 /// The sum of the numbers that precede `words` in `log`.
-fn sum_before(log: &str, words: &str) -> usize {
+pub fn sum_before(log: &str, words: &str) -> usize {
     let number = |line: &str| line.split_once(words)?.0.rsplit(' ').next()?.parse::<usize>().ok();
     log.lines().filter_map(number).sum()
 }

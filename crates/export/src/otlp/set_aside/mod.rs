@@ -5,7 +5,9 @@
 //!
 //! That happens beside the sending of new traces, so a backend that is slow to refuse these spans, or asks for a pause
 //! whenever it sees them, delays no others. Nor does an object whose request hangs delay the other objects: they are
-//! sent beside it.
+//! sent beside it. `schedule` has the order.
+//!
+//! The copies have a limit, so that they cannot fill the disk either. Beyond that, spans stay in a backlog, [unpinned](super::backlog::Terms::is_unpinned).
 //!
 //! A request that hangs may occupy one of the backend's workers. So once an object has hung again by itself, it is a *suspect*,
 //! and all suspects together have only two requests in flight. One that has only met a dead replica passes at its next attempt.
@@ -18,42 +20,40 @@
 //!
 //! An object with early pieces counts as lost if it vanishes and this process has not sent it: see [`mending`](super::mending).
 
+mod schedule;
+
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use etg_core::{Tenant, WindowId};
+use etg_core::{Tenant, Version, WindowId};
 use etg_store::{
     CheckpointLog, CopiedTrace, ExporterName, Section, SetAside, Share, Store, StoreError,
 };
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
 use tracing::{error, warn};
 
+use self::schedule::{Owner, RECENT_FAILURES_MAX, Sending, Track, Turn};
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
-use super::delivery::{Delivery, Origin, Tally};
+use super::delivery::{Delivery, FIRST_GROUPS, Leftover, Origin, Tally};
 use super::losses;
 use super::request::{Request, Spans};
 use crate::ExportError;
+use crate::reading::Source;
 use crate::sharing::Job;
 use crate::unavailable::retry_while_unavailable;
 
 /// An object takes no more spans once it has so many bytes.
 const OBJECT_BYTES: usize = 4 << 20;
-/// A further object waits while so many are being sent, or while those have [`OBJECT_BYTES`] together. The latter bounds the
-/// memory, and the load on a backend that stalls because it is slow.
-const OBJECTS_AT_ONCE: usize = 16;
-/// As many [suspects](Entry::is_suspect) may be sent at once.
-const SUSPECTS_AT_ONCE: usize = 2;
+/// The copies of an export take at most so many bytes, or the store's disk divided by the second number.
+const COPIES_BYTES_MAX: u64 = 1 << 30;
+const DISK_DIVISOR: u64 = 10;
+/// An object counts as at least so large, which bounds their number.
+const OBJECT_BYTES_MIN: u64 = 16 << 10;
 /// With more objects than this that are no suspects, requests hang often: see [`Queue::is_busy`].
 const RARE_OBJECTS_MAX: usize = 1;
 /// A checkpoint names at most so many objects with early pieces, in about 200 kB. Further pieces count as lost from the start.
 const OBJECTS_WITH_PIECES_MAX: usize = 10_000;
-/// What another process sets aside is found within this time.
-const LISTING_INTERVAL: Duration = Duration::from_secs(30);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Spans for CopiedTrace {
     fn trace_id(&self) -> String {
@@ -77,6 +77,10 @@ impl Spans for CopiedTrace {
 #[derive(Clone)]
 struct Entry {
     object: SetAside,
+    /// Its size in the store.
+    bytes: u64,
+    owner: Owner,
+    turn: Turn,
     /// How often its spans have failed, as far as this process knows.
     failures: u32,
     /// So many of its first spans have failed in the present lap.
@@ -92,10 +96,48 @@ struct Entry {
 }
 
 impl Entry {
-    /// For an `object` that an earlier run or another process has stored.
-    fn found(object: SetAside) -> Self {
+    /// For an `object` of so many `bytes` that an earlier run or another process has stored.
+    fn found((object, bytes): (SetAside, u64)) -> Self {
         let (tried, due, is_suspect, is_unreadable) = Default::default();
-        Self { object, failures: 1, tried, due, groups: 1, is_suspect, is_unreadable }
+        let (owner, turn) = (Owner::Unknown, Turn::Refused);
+        Self {
+            object,
+            bytes,
+            owner,
+            turn,
+            failures: 1,
+            tried,
+            due,
+            groups: 1,
+            is_suspect,
+            is_unreadable,
+        }
+    }
+
+    /// The same after an attempt, of which so much is `left`.
+    fn after(self, tally: &Tally, left: &Leftover<'_, CopiedTrace>) -> Self {
+        let failed: u64 = left.failed().map(Request::span_count).sum();
+        // If an attempt gets nowhere, its tenant is refused as a whole.
+        let is_lap_over = left.untried.is_empty() || failed == 0 && tally.accepted == 0;
+        let failures = self.failures + u32::from(is_lap_over);
+        Self {
+            turn: match self.turn {
+                Turn::Recent if failures <= RECENT_FAILURES_MAX => Turn::Recent,
+                _ if tally.is_retry_asked => Turn::Deferred,
+                _ => Turn::Refused,
+            },
+            failures,
+            tried: if is_lap_over { 0 } else { self.tried + failed },
+            due: if is_lap_over {
+                Some(Instant::now() + backoff(self.failures, RETRY_BACKOFF_MAX))
+            } else {
+                self.due
+            },
+            groups: tally.next_groups(),
+            is_suspect: tally.has_stalled && tally.accepted == 0,
+            is_unreadable: false,
+            ..self
+        }
     }
 }
 
@@ -104,11 +146,14 @@ pub struct Queue {
     store: Store,
     exporter: ExporterName,
     share: Share,
+    names_tenants: bool,
+    /// The room for this share's copies. They have no limit in a store whose retention would wait for an unpinned stretch.
+    limit_bytes: Cell<Option<u64>>,
+    has_failed_to_write: Cell<bool>,
     /// Takes the reports of rejections.
     log: CheckpointLog,
     entries: RefCell<Vec<Entry>>,
-    /// The objects that are being sent, with their bytes. One that is still being read counts as full.
-    sending: RefCell<BTreeMap<SetAside, usize>>,
+    sending: RefCell<BTreeMap<SetAside, Sending>>,
     /// The first and the last window of the early pieces that were lost since the last [inventory](Self::take_inventory).
     lost_pieces: Cell<Option<(WindowId, WindowId)>>,
 }
@@ -116,28 +161,74 @@ pub struct Queue {
 impl Queue {
     /// The checkpoint names the objects that are `expected` to be there.
     pub async fn open(
-        store: &Store,
-        exporter: &ExporterName,
-        share: Share,
+        Source { store, exporter, share, router, .. }: &Source,
         (log, expected): (CheckpointLog, &[String]),
     ) -> Result<Self, StoreError> {
         let expected = expected.iter().filter_map(|name| SetAside::parse(exporter, name));
-        let entries = RefCell::new(expected.map(|it| Entry::found(it.0)).collect());
-        let (store, exporter) = (store.clone(), exporter.clone());
         let queue = Self {
-            store,
-            exporter,
-            share,
+            store: store.clone(),
+            exporter: exporter.clone(),
+            share: *share,
+            names_tenants: router.selection.names_tenants,
+            limit_bytes: Cell::default(),
+            has_failed_to_write: Cell::default(),
             log,
-            entries,
+            entries: RefCell::new(expected.map(|it| Entry::found((it.0, 0))).collect()),
             sending: RefCell::default(),
             lost_pieces: Cell::default(),
         };
         queue.list().await.map(|()| queue)
     }
 
+    async fn find_limit(&self) -> Result<Option<u64>, StoreError> {
+        if self.store.version() < Some(Version::V16) {
+            self.store.check_version().await?;
+        }
+        let of_disk = self.store.disk().await?.map_or(u64::MAX, |it| it.total_bytes / DISK_DIVISOR);
+        let bytes = COPIES_BYTES_MAX.min(of_disk) / u64::from(self.share.count());
+        Ok((self.store.version() >= Some(Version::V16)).then_some(bytes))
+    }
+
+    /// Whether the copies have a limit, and so stretches may be unpinned.
+    pub fn is_limited(&self) -> bool {
+        self.limit_bytes.get().is_some()
+    }
+
+    /// Whether further spans of `tenant` may be set aside. One tenant takes no more than it leaves free, so the first cannot use up the
+    /// room of all that follow.
+    pub fn has_room(&self, tenant: &Tenant) -> bool {
+        let (mut all_bytes, mut own_bytes) = (0, 0);
+        for Entry { bytes, owner, .. } in self.entries.borrow().iter() {
+            let bytes = OBJECT_BYTES_MIN.max(*bytes);
+            all_bytes += bytes;
+            own_bytes += if matches!(owner, Owner::Tenant(it) if it == tenant) { bytes } else { 0 };
+        }
+        self.limit_bytes.get().is_none_or(|limit| all_bytes + own_bytes < limit)
+    }
+
+    /// Whether the store has refused the last object, as it does when its disk is full.
+    pub fn has_failed_to_write(&self) -> bool {
+        self.has_failed_to_write.get()
+    }
+
+    pub fn objects(&self) -> usize {
+        self.entries.borrow().len()
+    }
+
+    /// How many spans each tenant has, as far as that is known.
+    pub fn spans_by_tenant(&self) -> BTreeMap<Tenant, u64> {
+        let mut spans = BTreeMap::new();
+        for Entry { object, owner, .. } in self.entries.borrow().iter() {
+            if let Owner::Tenant(tenant) = owner {
+                *spans.entry(tenant.clone()).or_default() += object.spans;
+            }
+        }
+        spans
+    }
+
     /// Brings the entries in line with the objects in the store.
     pub async fn list(&self) -> Result<(), StoreError> {
+        self.limit_bytes.set(retry_while_unavailable(async || self.find_limit().await).await?);
         let known = || {
             let (entries, sending) = (self.entries.borrow(), self.sending.borrow());
             BTreeSet::from_iter(entries.iter().map(|it| &it.object).chain(sending.keys()).cloned())
@@ -145,13 +236,17 @@ impl Queue {
         // The listing may lack an object that is added while it is made, and may have one that is deleted.
         let earlier = known();
         let list = async || self.store.list_set_aside(&self.exporter, self.share).await;
-        let listed = BTreeSet::from_iter(retry_while_unavailable(list).await?);
+        let sizes = BTreeMap::from_iter(retry_while_unavailable(list).await?);
+        let listed = BTreeSet::from_iter(sizes.keys().cloned());
         let (gone, new) = (&earlier - &listed, &(&listed - &earlier) - &known());
         let (mut entries, sending) = (self.entries.borrow_mut(), self.sending.borrow());
         let is_lost =
             |it: &mut Entry| gone.contains(&it.object) && !sending.contains_key(&it.object);
         entries.extract_if(.., is_lost).for_each(|it| self.lose_pieces(it.object.pieces));
-        entries.extend(new.into_iter().map(Entry::found));
+        entries.extend(new.into_iter().map(|it| Entry::found((it, 0))));
+        entries
+            .iter_mut()
+            .for_each(|it| it.bytes = sizes.get(&it.object).copied().unwrap_or(it.bytes));
         Ok(())
     }
 
@@ -196,22 +291,53 @@ impl Queue {
         self.entries.borrow_mut().retain(|entry| entry.object != *object);
     }
 
-    /// Stores the spans of `requests`. It does not wait for a store that has no room, because only further sending
-    /// can make some. After a failure it has taken none of them.
+    /// Stores the spans of `requests`, to be sent in so many `groups`. It does not wait for a store that has no room, because only further
+    /// sending can make some. After a failure it has taken none of them.
     pub async fn add(&self, requests: &[Request<'_>], groups: usize) -> Result<(), StoreError> {
-        let traces = requests.iter().flat_map(|it| &it.parts).map(|it| it.0);
-        let windows = traces.filter(|it| it.section == Section::Arriving).map(|it| it.start.window);
-        let mut pieces = windows.clone().min().zip(windows.max());
-        let named = || self.entries.borrow().iter().filter(|it| it.object.pieces.is_some()).count();
-        self.lose_pieces(pieces.take_if(|_| named() >= OBJECTS_WITH_PIECES_MAX));
-        let mut objects = Vec::new();
-        let written = self.write(requests, pieces, &mut objects).await;
-        for object in objects {
-            let due = Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX));
+        self.add_apart([requests], groups).await
+    }
+
+    /// As [`Self::add`], but no object has the spans of two of these `sets`.
+    pub async fn add_apart<const N: usize>(
+        &self,
+        sets: [&[Request<'_>]; N],
+        groups: usize,
+    ) -> Result<(), StoreError> {
+        let mut apart = BTreeMap::<_, Vec<_>>::new();
+        for (number, set) in sets.into_iter().enumerate() {
+            for request in set.iter().flat_map(|it| it.divided(self.names_tenants)) {
+                let owner = if self.names_tenants {
+                    Owner::Tenant(request.tenant().clone())
+                } else {
+                    Owner::Any
+                };
+                apart.entry((number, owner)).or_default().push(request);
+            }
+        }
+        let (mut entries, mut written) = (Vec::new(), Ok(()));
+        for ((_, owner), requests) in apart {
+            let traces = requests.iter().flat_map(|it| &it.parts).map(|it| it.0);
+            let windows =
+                traces.filter(|it| it.section == Section::Arriving).map(|it| it.start.window);
+            let mut pieces = windows.clone().min().zip(windows.max());
+            let named =
+                || self.entries.borrow().iter().filter(|it| it.object.pieces.is_some()).count();
+            self.lose_pieces(pieces.take_if(|_| named() >= OBJECTS_WITH_PIECES_MAX));
+            let mut objects = Vec::new();
+            written = self.write(&requests, pieces, &mut objects).await;
+            let (turn, due) = (Turn::Recent, Some(Instant::now() + backoff(0, RETRY_BACKOFF_MAX)));
+            let entry = |it| Entry { owner: owner.clone(), turn, due, groups, ..Entry::found(it) };
+            entries.extend(objects.into_iter().map(entry));
+            if written.is_err() {
+                break;
+            }
+        }
+        self.has_failed_to_write.set(written.is_err());
+        for entry in entries {
             match written {
-                Ok(()) => self.put(Entry { due, groups, ..Entry::found(object) }),
+                Ok(()) => self.put(entry),
                 // A copy that stays is sent twice at worst.
-                Err(_) => _ = self.store.delete_set_aside(&object).await,
+                Err(_) => _ = self.store.delete_set_aside(&entry.object).await,
             }
         }
         written
@@ -221,7 +347,7 @@ impl Queue {
         &self,
         requests: &[Request<'_, impl Spans>],
         pieces: Option<(WindowId, WindowId)>,
-        objects: &mut Vec<SetAside>,
+        objects: &mut Vec<(SetAside, u64)>,
     ) -> Result<(), StoreError> {
         let (mut traces, mut bytes) = (Vec::<CopiedTrace>::new(), 0);
         for (trace, spans) in requests.iter().flat_map(|request| &request.parts) {
@@ -259,52 +385,6 @@ impl Queue {
         Ok(())
     }
 
-    /// Sends the objects again as they fall due, until the exporter `is_over` with new traces.
-    pub async fn keep_retrying(
-        &self,
-        delivery: Delivery,
-        job: &Job,
-        is_over: &Cell<bool>,
-    ) -> Result<(), ExportError> {
-        let (mut listed_at, mut rests_until) = (Instant::now(), Instant::now());
-        let twins = |of: &Delivery, count| Vec::from_iter((0..count).map(|_| of.twin()));
-        // The deliveries for other objects, and those for suspects.
-        let mut idle = [
-            twins(&delivery, OBJECTS_AT_ONCE),
-            twins(&delivery.limited_to(SUSPECTS_AT_ONCE), SUSPECTS_AT_ONCE),
-        ];
-        let mut attempts = FuturesUnordered::new();
-        while !(is_over.get() && attempts.is_empty()) {
-            let now = Instant::now();
-            if now - listed_at > LISTING_INTERVAL {
-                listed_at = now;
-                self.list().await?;
-            }
-            if !is_over.get()
-                && rests_until <= now
-                && let Some(entry) =
-                    self.take_due(now, |it| !idle[usize::from(it.is_suspect)].is_empty())
-            {
-                let kind = usize::from(entry.is_suspect);
-                let mut delivery = idle[kind].pop().expect("one is idle");
-                attempts.push(async move {
-                    (self.send(entry, &mut delivery, job).await, (kind, delivery), now)
-                });
-            }
-            tokio::select! {
-                Some((tally, (kind, delivery), began)) = attempts.next() => {
-                    let tally = tally?;
-                    // A stall has been a rest already, and says nothing about the other objects.
-                    let rest = delivery.rest_after_retry(&tally, began).filter(|_| !tally.has_stalled);
-                    rests_until = rests_until.max(Instant::now() + rest.unwrap_or_default());
-                    idle[kind].push(delivery);
-                }
-                () = sleep(POLL_INTERVAL) => {}
-            }
-        }
-        Ok(())
-    }
-
     /// Makes one attempt with an object that is due at `now`, if there is one.
     pub async fn retry(
         &self,
@@ -312,46 +392,55 @@ impl Queue {
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Option<Tally>, ExportError> {
-        let Some(entry) = self.take_due(now, |_| true) else { return Ok(None) };
+        let Some(entry) = self.take_due(now, |_| Some(Track::Usual)) else { return Ok(None) };
         self.send(entry, delivery, job).await.map(Some)
     }
 
     /// Makes one attempt with an entry that was [taken](Self::take_due), and gives it back.
     async fn send(
         &self,
-        entry: Entry,
+        (entry, track): (Entry, Track),
         delivery: &mut Delivery,
         job: &Job,
     ) -> Result<Tally, ExportError> {
         let object = entry.object.clone();
-        let tally = self.attempt(entry, delivery, job).await;
+        let tally = match self.read(&entry, delivery).await? {
+            Some(traces) => self.attempt((entry, track), &traces, delivery, job).await,
+            None => Ok(Tally::default()),
+        };
         self.sending.borrow_mut().remove(&object);
         tally
     }
 
-    async fn attempt(
+    /// The traces of an `entry`, if they can be sent now.
+    async fn read(
         &self,
-        Entry { object, failures, tried, groups, is_suspect, is_unreadable, .. }: Entry,
+        entry: &Entry,
         delivery: &mut Delivery,
-        job: &Job,
-    ) -> Result<Tally, ExportError> {
-        let read = async || self.store.read_set_aside(&object).await;
-        let traces = match retry_while_unavailable(read).await {
-            Ok(Some(traces)) => traces,
+    ) -> Result<Option<Vec<CopiedTrace>>, StoreError> {
+        let object = &entry.object;
+        match retry_while_unavailable(async || self.store.read_set_aside(object).await).await {
+            // Its tenant may be paused, or have another probe on its way.
+            Ok(Some(traces)) if entry.owner == Owner::Unknown => {
+                let tenants = BTreeSet::from_iter(traces.iter().map(|it| &it.tenant));
+                let only = tenants.first().filter(|_| self.names_tenants && tenants.len() == 1);
+                let owner = only.map_or(Owner::Any, |&it| Owner::Tenant(it.clone()));
+                self.put(Entry { owner, ..entry.clone() });
+            }
+            Ok(Some(traces)) => return Ok(Some(traces)),
             Ok(None) => {
                 warn!(
                     "{object} is gone: an operator has given it up, or another exporter has sent it"
                 );
                 self.lose_pieces(object.pieces);
-                self.forget(&object);
+                self.forget(object);
                 // It may have been replaced.
                 self.list().await?;
-                return Ok(Tally::default());
             }
             // A later read may succeed, or an operator may restore it. So only an operator gives it up.
             Err(StoreError::Damaged { .. }) => {
                 delivery.last_failure = format!("nothing, as {object} cannot be read");
-                if !is_unreadable {
+                if !entry.is_unreadable {
                     self.lose_pieces(object.pieces);
                     error!(
                         "{object} cannot be read; restore it, or delete it to give its {} spans up",
@@ -359,68 +448,57 @@ impl Queue {
                     );
                 }
                 let due = Some(Instant::now() + RETRY_BACKOFF_MAX);
-                self.put(Entry { due, is_unreadable: true, ..Entry::found(object) });
-                return Ok(Tally::default());
+                self.put(Entry { due, is_unreadable: true, ..entry.clone() });
             }
-            Err(error) => return Err(error.into()),
-        };
-        let bytes = traces.iter().flat_map(|trace| &trace.spans).map(Vec::len).sum();
-        self.sending.borrow_mut().insert(object.clone(), bytes);
-        let [mut kept, untried] = split(&traces, tried).map(Vec::from_iter);
-        let (mut tally, mut unsent) = (Tally::default(), Vec::new());
-        for request in untried {
-            // Repeated failures have a trace halved. If those stall, that takes minutes, so it is left until the object is a suspect.
-            let origin = Origin::SetAside(if groups > 1 && !is_suspect { 1 } else { failures });
-            let leftover;
-            (tally, leftover) = match groups {
-                1 => delivery.deliver(delivery.divide(&request, Vec::new()), origin).await?,
-                _ => delivery.deliver_scattered(request, origin, groups).await?,
-            };
-            kept.extend(leftover.failed);
-            unsent = leftover.untried;
+            Err(error) => return Err(error),
         }
-        let (tried, is_lap_over) = (kept.iter().map(Request::span_count).sum(), unsent.is_empty());
-        let mut objects = Vec::new();
-        kept.extend(unsent);
+        Ok(None)
+    }
+
+    async fn attempt(
+        &self,
+        (entry, track): (Entry, Track),
+        traces: &[CopiedTrace],
+        delivery: &mut Delivery,
+        job: &Job,
+    ) -> Result<Tally, ExportError> {
+        let Entry { ref object, failures, tried, groups, is_suspect, .. } = entry;
+        let bytes = traces.iter().flat_map(|trace| &trace.spans).map(Vec::len).sum();
+        self.sending.borrow_mut().entry(object.clone()).and_modify(|it| it.bytes = Some(bytes));
+        let [earlier, Some(request)] = split(traces, tried) else {
+            self.put(Entry { tried: 0, ..entry });
+            return Ok(Tally::default());
+        };
+        // Repeated failures have a trace halved. If those stall, that takes minutes, so it is left until the object is a suspect.
+        let origin = Origin::SetAside(if groups > 1 && !is_suspect { 1 } else { failures });
+        let (tally, left) = match groups {
+            1 => delivery.deliver(delivery.divide(&request), origin).await?,
+            _ if track == Track::Probe => {
+                delivery.deliver_scattered(request, origin, FIRST_GROUPS).await?
+            }
+            _ => delivery.deliver_scattered(request, origin, groups).await?,
+        };
+        let next = entry.clone().after(&tally, &left);
+        let Leftover { refused, deferred, untried } = left;
+        let kept =
+            Vec::from_iter(earlier.into_iter().chain(refused).chain(deferred).chain(untried));
         delivery.rejections.save(&self.log).await?;
         if tally.accepted > 0 {
             // The object may be for another target by now.
             job.claim.confirm().await?;
         }
+        let mut objects = Vec::new();
         // Without room for the replacement, the accepted spans are sent again with the others.
         if tally.accepted > 0 && self.write(&kept, object.pieces, &mut objects).await.is_ok() {
+            let entries =
+                objects.into_iter().map(|(object, bytes)| Entry { object, bytes, ..next.clone() });
             // A checkpoint that is saved during the deletion must name what is left.
-            objects.iter().for_each(|it| {
-                self.put(Entry {
-                    due: Some(Instant::now() + RETRY_BACKOFF_MAX),
-                    ..Entry::found(it.clone())
-                })
-            });
-            self.delete(&object, job).await?;
+            entries.for_each(|it| self.put(it));
+            self.delete(object, job).await?;
         } else {
-            objects.push(object);
-        }
-        let due = is_lap_over.then(|| Instant::now() + backoff(failures, RETRY_BACKOFF_MAX));
-        let (failures, tried) = if is_lap_over { (failures + 1, 0) } else { (failures, tried) };
-        let (groups, is_suspect) = (tally.next_groups(), tally.has_stalled && tally.accepted == 0);
-        for object in objects {
-            self.put(Entry { failures, tried, due, groups, is_suspect, ..Entry::found(object) });
+            self.put(next);
         }
         Ok(tally)
-    }
-
-    /// Marks an object that is due at `now` as being sent, if one `may_go` and there is room. Those that have failed least go first,
-    /// and of those the newest.
-    fn take_due(&self, now: Instant, may_go: impl Fn(&Entry) -> bool) -> Option<Entry> {
-        let (entries, mut sending) = (self.entries.borrow(), self.sending.borrow_mut());
-        if sending.values().sum::<usize>() >= OBJECT_BYTES {
-            return None;
-        }
-        let is_due =
-            |it: &&Entry| it.due <= Some(now) && !sending.contains_key(&it.object) && may_go(it);
-        let entry = entries.iter().rev().filter(is_due).min_by_key(|it| it.failures)?;
-        sending.insert(entry.object.clone(), OBJECT_BYTES);
-        Some(entry.clone())
     }
 
     /// Nothing would show a later run that spans of `object` were lost, so that is recorded first.
