@@ -156,3 +156,29 @@ fn no_checkpoint_is_saved_before_the_printed_file_is_durable() {
     let log = world.etg_with("cat --store store --checkpoint place", &preload).fails();
     assert!(log.contains("cannot sync") && !world.path("place").exists(), "{log}");
 }
+
+/// The file is cut as a kill before the first checkpoint would have left it. In the last case, another program has then appended to it.
+#[test]
+fn a_trace_that_a_kill_has_torn_is_whole_in_the_file_after_the_next_run() {
+    let world = world_with_a_mixed_part();
+    let (archive, checkpoint) = (world.path("archive"), world.path("checkpoint"));
+    for (format, foreign) in [("otlp-json", ""), ("lines", ""), ("items", ""), ("otlp-json", "?")] {
+        let append = || {
+            let file = File::options().create(true).append(true).open(&archive).unwrap();
+            let mut cat = Command::new(env!("CARGO_BIN_EXE_etg"));
+            cat.args(["cat", "--store", "store", "--checkpoint", "checkpoint", "--format", format]);
+            assert!(cat.current_dir(world.path("")).stdout(file).status().unwrap().success());
+            fs::read(&archive).unwrap()
+        };
+        let whole = append();
+        let mut saved: Value = serde_json::from_slice(&fs::read(&checkpoint).unwrap()).unwrap();
+        saved["checkpoint"] = "0-0-0".into();
+        saved.get_mut("archive_bytes").into_iter().for_each(|it| *it = 0.into());
+        fs::write(&checkpoint, saved.to_string()).unwrap();
+        let torn = [&whole[..whole.len() - 20], foreign.as_bytes()].concat();
+        fs::write(&archive, &torn).unwrap();
+        let expected = if foreign.is_empty() { whole } else { [&torn[..], b"\n", &whole].concat() };
+        assert!(append() == expected, "{format} {foreign}");
+        [&archive, &checkpoint].into_iter().for_each(|it| fs::remove_file(it).unwrap());
+    }
+}

@@ -1,5 +1,6 @@
 //! `etg cat`: prints the traces in a store.
 
+mod archive;
 mod filter;
 mod late;
 mod parallel;
@@ -22,6 +23,7 @@ use etg_store::{History, Manifest, Next, Output, Page, Sections, Store, StoreErr
 use etg_trace::Decoder;
 use tracing::warn;
 
+use self::archive::{Archive, Continuing};
 use self::late::{LateRecords, LateSpans};
 use self::parallel::ParallelPrinter;
 use self::parquet::Parquet;
@@ -110,18 +112,29 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let (store, manifest) =
         if args.follow { args.store.wait().await? } else { args.store.open().await? };
-    report_damage(&store, "cat", Cat { args: &args, store: &store, manifest }.print().await).await
+    let print = async {
+        let is_text =
+            !matches!((args.format, manifest.input), (Format::Items, etg_span::Format::OtlpProto));
+        let archive = args.selection.archive(&store, &manifest, is_text).await?;
+        Cat { args: &args, store: &store, manifest, archive }.print().await
+    };
+    report_damage(&store, "cat", print.await).await
 }
 
 struct Cat<'a> {
     args: &'a Args,
     store: &'a Store,
     manifest: Manifest,
+    archive: Option<Archive>,
 }
 
 impl Cat<'_> {
     async fn print(&self) -> Result<()> {
-        let (args, input, out) = (self.args, self.manifest.input, terminal::raw_stdout());
+        let (args, input, out) = (
+            self.args,
+            self.manifest.input,
+            Continuing(self.archive.clone(), terminal::raw_stdout()),
+        );
         let printed = match (args.format, input) {
             (Format::Items, _) | (Format::Lines, etg_span::Format::Lines) => {
                 match args.selection.is_everything() {
@@ -140,7 +153,12 @@ impl Cat<'_> {
                 // Only a reach in time makes late records.
                 let has_late = !args.late && self.manifest.settings.bounds.reach.millis.is_some();
                 let style = || Tree::new(input, late.clone(), args.late);
-                self.convert(style, anstream::stdout(), has_late.then(|| late.clone())).await
+                self.convert(
+                    style,
+                    Continuing(self.archive.clone(), anstream::stdout()),
+                    has_late.then(|| late.clone()),
+                )
+                .await
             }
         };
         terminal::ignore_closed(printed)
@@ -163,14 +181,15 @@ impl Cat<'_> {
         sink: impl printer::Sink<Text<S>>,
         late: Option<LateSpans>,
     ) -> Result<()> {
-        let Self { args, store, ref manifest } = *self;
+        let Self { args, store, ref manifest, ref archive } = *self;
         let (traces, from) = args.selection.traces(store, manifest, self.sections()).await?;
         let mut traces = traces.with_prefetch(self.parts_ahead());
         let converter = || Converter::new(args.selection.criteria(), manifest, style());
         let mut out = ParallelPrinter::start(converter, sink)?;
         let printing = async {
             let reader = (&mut traces, self.sections());
-            let copied = args.selection.copy(reader, from, args.follow, &mut out).await;
+            let copied =
+                args.selection.copy(reader, from, args.follow, (&mut out, archive.as_ref())).await;
             // The traces before an error are printed too.
             copied.and(out.finish().await.map_err(Into::into))
         };

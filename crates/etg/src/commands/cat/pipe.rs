@@ -23,7 +23,7 @@ pub fn sync_stdout() -> io::Result<()> {
     if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
 }
 
-fn stdout_file() -> io::Result<File> {
+pub fn stdout_file() -> io::Result<File> {
     io::stdout().as_fd().try_clone_to_owned().map(File::from)
 }
 

@@ -24,11 +24,14 @@ pub struct CheckpointFile {
     /// So many spans after `checkpoint` were printed too.
     #[serde(default)]
     further_spans: u64,
+    /// The length of the [file](super::archive) that was appended to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_bytes: Option<u64>,
 }
 
 impl CheckpointFile {
     pub fn new(history: History, checkpoint: Checkpoint) -> Self {
-        Self { history, checkpoint, counts_late_spans: true, further_spans: 0 }
+        Self { history, checkpoint, counts_late_spans: true, further_spans: 0, archive_bytes: None }
     }
 
     /// The file of a reader of these `sections` that has printed all before `at`. Where an earlier release would count

@@ -9,6 +9,7 @@ use etg_store::{Checkpoint, History, Manifest, NextTrace, Sections, Store, Store
 use etg_trace::{Criteria, parse_duration_nanos, parse_time_nanos};
 use tracing::warn;
 
+use super::archive::Archive;
 use super::parallel::ParallelPrinter;
 use super::pipe::{Pipe, sync_stdout};
 use super::printer::Style;
@@ -96,6 +97,25 @@ impl Selection {
         self.criteria() == Criteria::default() && self.from.is_none() && self.checkpoint.is_none()
     }
 
+    /// The file to which the standard output appends, if there is a checkpoint for that.
+    pub async fn archive(
+        &self,
+        store: &Store,
+        manifest: &Manifest,
+        is_text: bool,
+    ) -> Result<Option<Archive>> {
+        let Some(path) = &self.checkpoint else { return Ok(None) };
+        let mut saved = self.start(store, manifest).await?;
+        let Some(archive) = Archive::of_stdout(saved.archive_bytes, is_text)? else {
+            return Ok(None);
+        };
+        // This run too may be killed before its first checkpoint.
+        if saved.archive_bytes.replace(archive.mark()?) != saved.archive_bytes {
+            saved.save(path).with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(Some(archive))
+    }
+
     /// A reader from where the chosen traces begin, and that checkpoint.
     pub async fn traces(
         &self,
@@ -127,7 +147,7 @@ impl Selection {
         (traces, sections): (&mut Traces, Sections),
         mut at: Checkpoint,
         follow: bool,
-        out: &mut ParallelPrinter<impl Style>,
+        (out, archive): (&mut ParallelPrinter<impl Style>, Option<&Archive>),
     ) -> Result<()> {
         let mut is_within_trace = false;
         let mut pipe = if self.keeps_checkpoint() { Pipe::of_stdout()? } else { None };
@@ -172,8 +192,9 @@ impl Selection {
                 if let Some(path) = self.checkpoint.as_ref().filter(|_| saved.0 != Some(at)) {
                     sync_stdout().context("cannot sync the standard output")?;
                     let history = traces.output().history();
-                    let save = CheckpointFile::after(history, at, sections).save(path);
-                    save.with_context(|| format!("cannot write {}", path.display()))?;
+                    let mut file = CheckpointFile::after(history, at, sections);
+                    file.archive_bytes = archive.map(Archive::mark).transpose()?;
+                    file.save(path).with_context(|| format!("cannot write {}", path.display()))?;
                 }
                 saved = (Some(at), Instant::now());
             }
