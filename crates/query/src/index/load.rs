@@ -1,6 +1,6 @@
 //! Loads a trace's spans from the store, at the places that its rows point to.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use etg_span::{Format, Rule, Rules, TraceId};
 use etg_store::{Checkpoint, NextTrace, Sections, StoreError, Traces};
 use etg_trace::{Completeness, Decoder};
 use futures::{StreamExt, stream};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::allowance::{Allowance, Size};
 use super::parentage::Parentage;
@@ -40,6 +41,29 @@ pub struct Loaded {
     weight: usize,
     /// Whether a late span lacks its parent or its callee. That is looked for only if spans are left out, as the loaded ones show it otherwise.
     has_late_open_end: bool,
+    /// Whether it is held, and its snapshot is not known to have all spans of the sampled trace that it was.
+    pub exceeds_snapshot: bool,
+}
+
+/// A held trace gets the spans of its sampled output only with its release. Until then both are loaded, and this finds the spans
+/// that they share.
+#[derive(Default)]
+struct Overlap {
+    sampled: HashSet<u128>,
+    shared: usize,
+}
+
+impl Overlap {
+    /// Whether `item` is new. Those of the sampled records come first.
+    fn admits(&mut self, item: &[u8], is_sampled: bool) -> bool {
+        if is_sampled {
+            self.sampled.insert(xxh3_128(item));
+            return true;
+        }
+        let is_shared = !self.sampled.is_empty() && self.sampled.remove(&xxh3_128(item));
+        self.shared += usize::from(is_shared);
+        !is_shared
+    }
 }
 
 /// The sum of the late records beyond [`RECORDS_MAX`].
@@ -316,7 +340,7 @@ impl Reader {
     /// Loads the trace with this ID. Spans beyond `bytes_max` are counted, and left out.
     pub fn load(&self, format: Format, id: TraceId, bytes_max: usize) -> Result<Option<Loaded>> {
         let Some((id, rows)) = self.spelling(format, id)? else { return Ok(None) };
-        self.load_rows(format, id, &rows, bytes_max)
+        self.load_rows(format, id, self.current_records(id, &rows)?, bytes_max)
     }
 
     /// Loads a trace whose records are known to be among these `rows`, but for those that have just come. That
@@ -328,7 +352,7 @@ impl Reader {
         rows: Range<u64>,
         bytes_max: usize,
     ) -> Result<Option<Loaded>> {
-        self.load_rows(format, id, &self.rows_of(id, rows)?, bytes_max)
+        self.load_rows(format, id, self.current_records(id, &self.rows_of(id, rows)?)?, bytes_max)
     }
 
     /// Like [`Reader::load_within`], but without the records that have just come, which the index cannot find yet.
@@ -341,7 +365,11 @@ impl Reader {
     ) -> Result<Option<Loaded>> {
         let mut found = self.rows_of(id, rows.clone())?;
         found.retain(|&row| row < rows.end);
-        self.load_rows(format, id, &found, bytes_max)
+        let (mut records, further) = self.current_records(id, &found)?;
+        if records.iter().any(|it| it.kind == Kind::Arriving) {
+            records.retain(|it| it.keeping.class.has_failed());
+        }
+        self.load_rows(format, id, (records, further), bytes_max)
     }
 
     /// The records of `id` among these `rows` that are neither superseded nor given up, and the sum of those beyond the limit.
@@ -356,7 +384,7 @@ impl Reader {
                 last_row: row,
             };
         }
-        if records.iter().any(|it| it.keeping.supersedes || it.kind == Kind::Arriving) {
+        if records.iter().any(|it| it.keeping.supersedes && it.kind != Kind::Arriving) {
             records.retain(|it| it.keeping.class.has_failed());
         }
         let is_given_up = |it: &mut Stored| {
@@ -376,10 +404,15 @@ impl Reader {
         &self,
         format: Format,
         id: TraceId,
-        rows: &[u64],
+        (mut records, further): (Vec<Stored>, Further),
         bytes_max: usize,
     ) -> Result<Option<Loaded>> {
-        let (mut records, further) = self.current_records(id, rows)?;
+        let is_held = records.iter().any(|it| it.kind == Kind::Arriving);
+        let is_sampled = |it: &Stored| is_held && !it.keeping.class.has_failed();
+        records.sort_by_key(|it| !is_sampled(it));
+        let sampled_spans: usize =
+            records.iter().filter(|it| is_sampled(it)).map(|it| it.spans).sum();
+        let mut overlap = Overlap::default();
         let rules = BTreeSet::from_iter(records.iter().flat_map(|it| &it.source.error_rules));
         let error_rules =
             rules.into_iter().map(|it| it.parse()).collect::<Result<Vec<Rule>, _>>()?;
@@ -398,9 +431,10 @@ impl Reader {
             for record in some {
                 let (mut framed, was_full, is_late) = (Vec::new(), is_full, record.is_late());
                 let is_read = !was_full || parentage.has_room();
+                let (is_sampled, shared_before) = (is_sampled(record), overlap.shared);
                 let admit = |item: &[u8]| {
                     parentage.add(format, item, is_late);
-                    if was_full {
+                    if was_full || !(is_full && is_sampled || overlap.admits(item, is_sampled)) {
                         return;
                     }
                     let size =
@@ -418,7 +452,8 @@ impl Reader {
                     return Ok(None);
                 }
                 framed.shrink_to_fit();
-                record.framed = framed;
+                (record.framed, record.spans) =
+                    (framed, record.spans - (overlap.shared - shared_before));
             }
         }
         let loaded = Loaded {
@@ -428,6 +463,7 @@ impl Reader {
             error_rules: error_rules.clone(),
             weight: allowance.weight,
             has_late_open_end: is_full && parentage.has_late_open_end(),
+            exceeds_snapshot: overlap.shared < sampled_spans,
         };
         Ok(Some(loaded).filter(|it| it.records.iter().any(|it| !it.is_late())))
     }

@@ -225,8 +225,8 @@ impl Snapshot {
             {
                 let summaries = self.read_each(some, |&found| {
                     let summary = self.summary(found)?;
-                    let is_stale = !summary.class.has_failed()
-                        && self.is_superseded(summary.trace_id, listed_from)?;
+                    let is_stale =
+                        !summary.class.has_failed() && self.is_superseded(&summary, listed_from)?;
                     Ok((!is_stale).then_some(summary))
                 })?;
                 let mut summaries = Vec::from_iter(summaries.into_iter().flatten());

@@ -2,6 +2,9 @@
 //!
 //! Either family may be ahead of the other. So the writer of the sampled traces goes through the error traces that supersede
 //! one, but only as far as it has come itself. After a restart it may do some again, which removes nothing twice.
+//!
+//! The snapshot of a held trace lacks the spans that had left the lookback when it failed. Searches must go on finding those, so
+//! such a trace stays listed in both classes until its release.
 
 use std::sync::{Arc, Mutex};
 
@@ -16,6 +19,7 @@ use super::late::take_back_calls;
 use super::load::PREFETCHED_MAX;
 use super::moves::Move;
 use super::reader::Reader;
+use super::search::Summary;
 use super::snapshot::Snapshot;
 use super::state::Index;
 use super::storage::rows::{Kind, Removal};
@@ -46,14 +50,19 @@ impl Snapshot {
         })
     }
 
-    /// Whether the sampled trace `id` has failed since, and is listed only because its family has yet to learn that. The error
+    /// Whether the `sampled` trace has failed since, and is listed only because its family has yet to learn that. The error
     /// trace must have failed `before` this time: a list that has passed its place would otherwise have neither of the two.
-    pub(super) fn is_superseded(&self, id: TraceId, before: i64) -> Result<bool> {
+    pub(super) fn is_superseded(&self, sampled: &Summary, before: i64) -> Result<bool> {
+        let id = sampled.trace_id;
         for segment in self.unreconciled() {
             for row in self.rows_with(segment, Fact::Id(id))? {
                 let whole = self.row(row)?;
                 if whole.id == id
-                    && (whole.keeping.supersedes || whole.kind == Kind::Arriving)
+                    && match whole.kind {
+                        // One with no more spans than the sampled trace lacks some of those.
+                        Kind::Arriving => whole.spans > sampled.spans,
+                        _ => whole.keeping.supersedes,
+                    }
                     && self.brief_if_listed(row)?.is_some_and(|it| it.failed < before)
                 {
                     return Ok(true);
@@ -121,7 +130,7 @@ impl Superseding {
     /// The `sampled` family, which `writer` writes, must have all its traces of the windows before `reached`.
     pub fn advance(
         &mut self,
-        errors: &Index,
+        both: &Index,
         (sampled, writer): (&Index, &Mutex<Writer>),
         reached: WindowId,
     ) -> Result<()> {
@@ -130,7 +139,7 @@ impl Superseding {
             return Ok(());
         };
         let (errors, from) =
-            (errors.snapshot(), oldest.max(writer.lock().unwrap().progress.superseded_below));
+            (both.snapshot(), oldest.max(writer.lock().unwrap().progress.superseded_below));
         let first = errors.segments.iter().find(|it| it.head.link.to.window > from);
         let first_row = first.map_or(errors.progress.rows, |it| it.head.first_row);
         let (mut next_row, mut batch) = (errors.progress.rows, Vec::new());
@@ -144,11 +153,11 @@ impl Superseding {
             }
             batch.push(Failed { id: whole.id, window, is_held: whole.kind == Kind::Arriving });
             if batch.len() == BATCH_TRACES {
-                writer.lock().unwrap().remove_superseded(&std::mem::take(&mut batch))?;
+                writer.lock().unwrap().remove_superseded(&std::mem::take(&mut batch), both)?;
             }
         }
         let mut writer = writer.lock().unwrap();
-        writer.remove_superseded(&batch)?;
+        writer.remove_superseded(&batch, both)?;
         writer.progress.superseded_below = from.max(reached.min(errors.progress.checkpoint.window));
         self.next_row = next_row;
         Ok(())
@@ -156,9 +165,19 @@ impl Superseding {
 }
 
 impl Writer<'_> {
-    fn remove_superseded(&mut self, errors: &[Failed]) -> Result<()> {
+    /// `both` is the index of the error traces, whose readers see the sampled ones too.
+    fn remove_superseded(&mut self, errors: &[Failed], both: &Index) -> Result<()> {
         let snapshot = self.index.snapshot();
-        let found = snapshot.read_each(errors, |&it| snapshot.removal_for(it))?;
+        let mut found = snapshot.read_each(errors, |&it| snapshot.removal_for(it))?;
+        let held = Vec::from_iter(
+            errors.iter().zip(&mut found).filter(|it| it.0.is_held && it.1.is_some()),
+        );
+        let common = &self.index.common;
+        snapshot.prefetch_traces(held.iter().map(|it| (it.0.id, 0..u64::MAX)))?;
+        for (failed, removal) in held {
+            let loaded = both.reader().load(common.format, failed.id, common.limits.trace_bytes);
+            removal.take_if(|_| !loaded.is_ok_and(|it| it.is_some_and(|it| !it.exceeds_snapshot)));
+        }
         // The error trace has a place of its own in the lists.
         let moves = errors.iter().zip(&found).filter_map(|(it, old)| {
             Some(Move { id: it.id, failed: old.as_ref()?.failed, replaced_at: None })

@@ -204,6 +204,32 @@ fn a_sampled_trace_gets_its_late_spans_and_is_superseded_when_it_fails() {
     assert_eq!(json!([status["traces"], status["sampled_traces"]]), json!([1, 0]));
 }
 
+/// Its second span is still within the lookback, and so in both the sampled trace and the snapshot, if the machine is fast enough.
+#[test]
+fn a_sampled_trace_that_fails_after_its_lookback_keeps_its_spans_while_it_is_held() {
+    let world = world();
+    let flags = "--input otlp-json --collectors 1 --reach-time 200ms --lookback 3s --hold 1h";
+    let _up = world.up_live(&format!("{flags} --policies policies.yaml"));
+    let query = Query::start(&world, "");
+    let found =
+        |service: &str| super::get(&query.url, &format!("/api/traces?service={service}&start=1")).1;
+    world.append(0, request(10, [1, 0], [1_000, 5], "front|submit|h|tenant=t0"));
+    wait_for("the sampled trace", || found("front")["data"].get(0).map(drop));
+    for other in 100..140 {
+        world.append(0, request(other, [1, 0], [1_000, 5], "other|step|h|"));
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+    world.append(0, request(10, [2, 1], [1_001, 1], "front|enqueue|h|"));
+    wait_for("its late span", || found("front")["data"][0]["spans"].get(1).map(drop));
+    world.append(0, request(10, [4, 3], [1_002, 1], "worker|job|h|error=1"));
+    wait_for("the snapshot", || found("worker")["data"].get(0).map(drop));
+    crate::harness::linger(2);
+    let spans = |answer: serde_json::Value| list(&answer["data"][0]["spans"]).len();
+    assert_eq!(spans(query.get(&format!("/api/traces/{:032x}", 10))), 3);
+    let by_operation = query.get("/api/traces?service=front&operation=submit&start=1");
+    assert_eq!((list(&by_operation["data"]).len(), spans(by_operation.clone())), (1, 3));
+}
+
 #[test]
 fn the_page_shows_the_slow_span_and_a_healthy_trace_and_folds_dropped_errors_away() {
     let world = shop();
