@@ -1,9 +1,10 @@
 //! A log as a [`Source`], whose streams are its slots and whose offsets are segment numbers.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use etg_core::ReceiverReport;
@@ -296,6 +297,23 @@ impl Source for LogSource {
         let ends = streams.iter().zip(ends).map(end).collect();
         let stream_count = floors.slot_count().max(reported.len() as u32);
         Ok(Ends { stream_count, ends, receivers, has_map: false })
+    }
+
+    async fn entered_by(
+        &self,
+        stream: StreamId,
+        mut offsets: Range<Offset>,
+        time: SystemTime,
+    ) -> Result<Offset, SourceError> {
+        while !offsets.is_empty() {
+            let middle = offsets.start.midpoint(offsets.end);
+            let written_at = self.log.objects.modified_at(&segment::name(stream.0, middle)).await;
+            match written_at.map_err(unavailable)?.is_some_and(|it| it < time) {
+                true => offsets.start = middle + 1,
+                false => offsets.end = middle,
+            }
+        }
+        Ok(offsets.start)
     }
 
     async fn ping(&self) -> Result<(), SourceError> {

@@ -1,24 +1,28 @@
 //! Finds out what a [request to keep traces](etg_core::Keeping) can still get, if it is made now.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use etg_core::{BlockEntry, Plan, WindowId};
+use etg_core::{Block, BlockEntry, Plan, WindowId};
 use etg_index::{EntryKind, Filter};
 use etg_source::{CachedBlock, SourceError};
 use etg_span::{TraceId, TraceKey};
 use etg_store::Manifest;
-use etg_stream::LogicalTime;
+use etg_stream::{Cursor, Interval, LogicalTime};
 use etg_table::BlockId;
 use futures::TryStreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::spans::{entries_of, for_each_span};
 use crate::{Lookback, LookbackError, ReadSpan};
 
 /// The leader has seen a request within this time and its interval of polling.
 const NOTICE: Duration = Duration::from_millis(500);
+
+/// A bucket's clock tells whole seconds, and may differ a little from this machine's.
+const CLOCK_SLACK: Duration = Duration::from_secs(2);
 
 /// The lookback as it stands at one moment.
 pub struct Keepable {
@@ -46,6 +50,15 @@ impl Keepable {
     /// The lookback of the settings in force.
     pub fn length(&self) -> Duration {
         Duration::from_millis(self.latest.settings.bounds.behind().millis.unwrap_or(0))
+    }
+
+    /// The same, or less if the log has had no room for all of it.
+    pub fn shortened_length(&self) -> Duration {
+        let from = self.latest.table.as_ref().map(|it| it.searches_from);
+        let from = from.filter(|&it| it > LogicalTime::default());
+        from.map_or(self.length(), |it| {
+            self.length().min(Duration::from_millis(self.latest.time.since(it)))
+        })
     }
 
     /// Those of `ids` of which it has no span. Only indexes are read for that.
@@ -132,12 +145,41 @@ impl Keepable {
         Ok(blocks)
     }
 
-    /// Shows `visit` each span that no plan lists yet.
+    /// Leaves out what the streams know to have entered before `time`. After the cluster was down, blocks are indexed long after that.
+    /// Returns the `blocks` that remain whole, and what remains of others.
+    pub async fn without_earlier(
+        &self,
+        mut blocks: Vec<BlockEntry>,
+        time: SystemTime,
+    ) -> Result<(Vec<BlockEntry>, Vec<Interval>), LookbackError> {
+        let mut offsets = BTreeMap::<_, Range<_>>::new();
+        for Block { stream, start, end, .. } in blocks.iter().map(|it| it.indexed.block) {
+            let known = offsets.entry(stream).or_insert(start.offset..end.offset);
+            *known = known.start.min(start.offset)..known.end.max(end.offset);
+        }
+        let source = self.lookback.reader.source();
+        let searches = offsets.into_iter().map(async |(stream, offsets)| {
+            Ok((stream, source.entered_by(stream, offsets, time - CLOCK_SLACK).await?))
+        });
+        let firsts =
+            BTreeMap::from_iter(try_join_all(searches).await.map_err(LookbackError::Source)?);
+        let cut = blocks
+            .extract_if(.., |it| it.indexed.block.start.offset < firsts[&it.indexed.block.stream]);
+        let rests = cut.map(|it| it.indexed.block.interval());
+        let rests = rests.map(|it| Interval { from: Cursor::at(firsts[&it.stream]), ..it });
+        let rests = rests.filter(|it| it.until > it.from.end()).collect();
+        Ok((blocks, rests))
+    }
+
+    /// Shows `visit` each span that no plan lists yet, and that may have entered at `time` or later. It also shows those in `further` intervals.
     pub async fn visit_unlisted(
         &self,
+        (time, further): (SystemTime, Vec<Interval>),
         mut visit: impl FnMut(ReadSpan) + Send,
     ) -> Result<(), LookbackError> {
         let mut unlisted = self.lookback.open_unlisted(&self.latest).await?;
+        unlisted.skip_before(time - CLOCK_SLACK).await?;
+        unlisted.intervals.extend(further);
         while let Some(block) = unlisted.next().await? {
             let all = Vec::from_iter(entries_of(&block));
             for_each_span(&self.lookback.reader, &block, &all, &mut visit)

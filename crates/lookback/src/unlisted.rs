@@ -2,12 +2,13 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use etg_core::{Block, IndexRequest, Plan};
 use etg_source::{CachedBlock, NewBlock, SourceError, Stop};
 use etg_span::Rules;
-use etg_stream::{Interval, StreamId};
-use futures::future::join_all;
+use etg_stream::{Cursor, Interval, StreamId};
+use futures::future::{join_all, try_join_all};
 
 use crate::{Gathering, Lookback, LookbackError};
 
@@ -18,7 +19,7 @@ const SPANS_MAX: u64 = 16 << 20;
 pub(crate) struct Unlisted<'a> {
     lookback: &'a Lookback,
     rules: Rules,
-    intervals: Vec<Interval>,
+    pub intervals: Vec<Interval>,
     indexed: Vec<Arc<CachedBlock>>,
     spans: u64,
     /// False if some stream could not be searched.
@@ -26,6 +27,22 @@ pub(crate) struct Unlisted<'a> {
 }
 
 impl Unlisted<'_> {
+    /// Passes over what is known to have entered before `time`. Call it before [`Self::next`].
+    pub async fn skip_before(&mut self, time: SystemTime) -> Result<(), LookbackError> {
+        let source = self.lookback.reader.source();
+        let skips = self.intervals.iter_mut().map(async |it| {
+            let offset =
+                source.entered_by(it.stream, it.from.offset..it.until.offset, time).await?;
+            if offset > it.from.offset {
+                it.from = Cursor::at(offset);
+            }
+            Ok(())
+        });
+        try_join_all(skips).await.map_err(LookbackError::Source)?;
+        self.intervals.retain(|it| it.until > it.from.end());
+        Ok(())
+    }
+
     pub async fn next(&mut self) -> Result<Option<Arc<CachedBlock>>, LookbackError> {
         while self.indexed.is_empty() && !self.intervals.is_empty() {
             if self.spans > SPANS_MAX {

@@ -8,6 +8,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::SystemTime;
 
 use async_trait::async_trait;
 use etg_core::{ConnectionId, Notice, ReceiverReport};
@@ -51,6 +52,17 @@ pub trait Source: Send + Sync {
     /// tells a collector that is cut off from one whose work is slow. A local source need not do anything.
     async fn ping(&self) -> Result<(), SourceError> {
         Ok(())
+    }
+
+    /// An offset among these `offsets` of a `stream`, before which all had entered by a `time` on the wall clock. It is the first,
+    /// unless the source knows better.
+    async fn entered_by(
+        &self,
+        _stream: StreamId,
+        offsets: Range<Offset>,
+        _time: SystemTime,
+    ) -> Result<Offset, SourceError> {
+        Ok(offsets.start)
     }
 
     /// Offers the source so much memory for what it has fetched, and returns how much it takes, if it has such a cache. A

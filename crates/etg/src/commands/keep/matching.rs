@@ -71,8 +71,16 @@ pub async fn find(
     let keepable = Keepable::now(lookback.clone(), manifest).await?;
     let length = format_millis(keepable.length().as_millis() as u64);
     ensure!(since <= keepable.length(), "--since is longer than the store's lookback of {length}");
-    let blocks =
-        keepable.blocks(since, SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64).await?;
+    let (now, length) = (SystemTime::now(), keepable.shortened_length());
+    ensure!(
+        since <= length,
+        "the streams have only the last {} s, as the lookback is shortened; give a shorter --since",
+        length.as_secs()
+    );
+    let blocks = keepable
+        .blocks(since, now.duration_since(SystemTime::UNIX_EPOCH)?.as_millis() as u64)
+        .await?;
+    let (blocks, rests) = keepable.without_earlier(blocks, now - since).await?;
     let spans: u64 = blocks.iter().map(|it| it.indexed.block.counts.spans).sum();
     ensure!(
         spans <= READ_SPANS_MAX,
@@ -98,9 +106,9 @@ pub async fn find(
         ids?.into_iter().for_each(|id| found.add(id));
         found.check_limit()?;
     }
-    keepable.visit_unlisted(found.visitor(&condition, format)).await?;
+    keepable.visit_unlisted((now - since, rests), found.visitor(&condition, format)).await?;
     found.check_limit()?;
-    Ok((found.ids, keepable.length() - since))
+    Ok((found.ids, length - since))
 }
 
 #[cfg(test)]

@@ -330,3 +330,24 @@ fn a_failing_batch_consumer_of_a_real_sdk_brings_its_producers_to_the_backend() 
     await_sizes(&mut up, &backend, &expected);
     assert_eq!(cat(&world, "--class all").1, "", "a trace is marked");
 }
+
+#[test]
+fn a_condition_passes_over_what_has_entered_the_log_too_early_while_no_window_was_planned() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, FLAGS);
+    up.runs_until("nodes.json", || world.path("run/nodes.json").exists());
+    sender.send(&[exception(9)]);
+    up.runs_until("the error", || cat(&world, "").0.len() == 1);
+    world
+        .assemblers()
+        .iter()
+        .filter(|it| it.role == "assembler")
+        .for_each(|it| it.signal(etg_harness::Signal::STOP));
+    sender.send(&[span(1, 7, 0, SpanKind::Server)]);
+    std::thread::sleep(std::time::Duration::from_secs(25));
+    sender.send(&[span(2, 7, 0, SpanKind::Server)]);
+    assert_eq!(
+        keep(&world, r#"--where name=="7" --since 20s"#),
+        "the request for 1 trace is stored\n"
+    );
+}

@@ -39,4 +39,6 @@ fn a_log_that_is_too_small_for_the_lookback_refuses_nothing() {
         status["warnings"].to_string().contains("the lookback is shortened")
     });
     world.await_warning("a fault of a minute could stop the intake");
+    let refusal = world.etg(r#"keep --store store --where name=="a" --since 4m"#).fails();
+    assert!(refusal.contains("as the lookback is shortened"), "{refusal}");
 }
