@@ -129,6 +129,12 @@ pub struct ExportLimit {
     /// It tells so many kinds apart.
     #[serde(skip)]
     kinds_max: u32,
+    /// The part of the traces that it would pass for which the budget of [all tenants](TenantLimits) has no room.
+    #[serde(skip)]
+    withheld: f64,
+    /// What it has passed since that budget was last charged.
+    #[serde(skip)]
+    passed_spans: f64,
 }
 
 /// What the two budgets have for one trace.
@@ -188,6 +194,7 @@ impl ExportLimit {
         let is_rare_giant = usual < cost
             && kind.and_then(|it| self.kinds.get_mut(&it)).is_some_and(|it| it.add_giant(cost));
         let is_advanced = is_rare_giant && offer.can_advance(cost);
+        let probability = probability * (1.0 - self.withheld);
         let threshold =
             choose(id, probability * if is_advanced { 1.0 } else { offer.loan_factor(cost) })?;
         if is_advanced {
@@ -236,6 +243,7 @@ impl ExportLimit {
     }
 
     fn charge(&mut self, offers: &Offers, is_error: bool, cost: f64) {
+        self.passed_spans += cost * self.per_second;
         if is_error {
             self.error_budget.spend(&offers.errors, cost);
             self.total_budget.spend_without_loan(&offers.total, cost);

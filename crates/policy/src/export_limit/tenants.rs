@@ -6,6 +6,10 @@
 //!
 //! Say the limit is 900 spans a second, and three tenants ask for 100, 2,000 and 50,000. Each is then allotted 400. The first
 //! uses 100 of that, so 900 pass in all.
+//!
+//! However small an allotment is, its credit can reach a few traces. With hundreds of tenants, those credits add up to minutes of the
+//! limit. So all tenants also spend one common budget. While that is used up, it thins those that have such a raised credit and ask for
+//! more than an equal part.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{ExportLimit, IDLE_SECONDS_MAX};
-use crate::budget::{Arrival, Budget, Terms};
+use crate::budget::{Arrival, BATCH_SECONDS, BURST_SECONDS, Budget, Offer, Terms};
 
 /// Demand is averaged over two of the SDKs' batches. All tenants that begin a flood together pass about so much of the limit at once.
 const DEMAND_SECONDS: f64 = 10.0;
@@ -37,7 +41,7 @@ struct Part {
 pub struct TenantLimits {
     /// By a hash of the tenant's name.
     parts: BTreeMap<u64, Part>,
-    /// Nothing is spent of this budget. It tells how much time passes between the traces of all tenants.
+    /// The common budget. It also tells how much time passes between the traces of all tenants.
     clock: Budget,
     #[serde(skip)]
     window: Option<Window>,
@@ -56,6 +60,8 @@ struct Window {
     demand: f64,
     /// The allotment of each tenant while the demand exceeds the limit, and the demand up to which that holds.
     level: (f64, f64),
+    /// The part that has judged the last trace, and what the common budget had for that. It is charged before the next.
+    uncharged: Option<(u64, Offer)>,
 }
 
 impl TenantLimits {
@@ -78,17 +84,38 @@ impl TenantLimits {
         self.clock.begin_window(terms);
         self.limits().for_each(|it| it.begin_window(per_second, terms));
         let demand = self.parts.values().map(|it| it.demand).sum();
-        self.window = Some(Window { per_second, terms, tenants_max, demand, level: (0.0, 0.0) });
+        self.window = Some(Window {
+            per_second,
+            terms,
+            tenants_max,
+            demand,
+            level: (0.0, 0.0),
+            uncharged: None,
+        });
     }
 
     /// Ends the window.
     pub fn end_window(&mut self) {
+        self.charge();
         self.clock.end_window();
         self.limits().for_each(ExportLimit::end_window);
     }
 
+    /// Charges the common budget with what has passed of the last trace.
+    fn charge(&mut self) {
+        if let Some(window) = &mut self.window
+            && let Some((key, offer)) = window.uncharged.take()
+            && let Some(part) = self.parts.get_mut(&key)
+            && part.limit.passed_spans > 0.0
+        {
+            let spans = std::mem::take(&mut part.limit.passed_spans);
+            self.clock.spend(&offer, spans / window.shard_per_second());
+        }
+    }
+
     /// The limit that judges so many `spans` of the tenant with this `name`. They count towards its demand.
     pub fn of_tenant(&mut self, name: &str, spans: u64, arrival: &Arrival) -> &mut ExportLimit {
+        self.charge();
         if let Some(limit) = &mut self.undivided {
             return limit;
         }
@@ -114,6 +141,8 @@ impl TenantLimits {
             part
         });
         let added = offer.rate_of(spans as f64, DEMAND_SECONDS);
+        // Of a tenant that is new, only this trace is known.
+        let known_demand = if part.demand > 0.0 { part.demand } else { added };
         (part.demand, part.idle_seconds) = (part.demand + added, 0.0);
         window.demand += added;
 
@@ -121,14 +150,25 @@ impl TenantLimits {
         let share = window.share_of(own_demand, &self.parts);
         let limit = &mut self.parts.get_mut(&key).expect("it was just added").limit;
         limit.allot(window.per_second * share, window.terms.shards, tenants);
+        let is_thinned = tenants > 1
+            && limit.credit_seconds_min > BATCH_SECONDS + BURST_SECONDS
+            && known_demand > window.shard_per_second() / tenants as f64;
+        let lacking_seconds = if is_thinned { (-offer.room()).max(0.0) } else { 0.0 };
+        limit.withheld = 1.0 - (BURST_SECONDS / (BURST_SECONDS + lacking_seconds)).powi(3);
+        window.uncharged = Some((key, offer));
         limit
     }
 }
 
 impl Window {
+    /// One shard's part of the limit.
+    fn shard_per_second(&self) -> f64 {
+        self.per_second / f64::from(self.terms.shards)
+    }
+
     /// The allotment of a tenant with this `own_demand`, as a part of the limit.
     fn share_of(&mut self, own_demand: f64, parts: &BTreeMap<u64, Part>) -> f64 {
-        let limit = self.per_second / f64::from(self.terms.shards);
+        let limit = self.shard_per_second();
         let allotment = match self.demand - limit {
             _ if parts.len() == 1 => return 1.0,
             excess @ ..=0.0 => own_demand - excess,
@@ -233,6 +273,35 @@ mod tests {
     fn unequal_tenants_that_fit_the_limit_together_lose_nothing() {
         let batches = |rate| Source { batch_millis: 5_000, ..source(rate, 2) };
         assert_eq!(run(&[batches(700), batches(100), source(50, 1)], 1, 20..60), [700, 100, 50]);
+    }
+
+    /// Traces of 20 spans come at 20 times the limit of 500, each for any of the tenants.
+    #[test]
+    fn the_burst_does_not_grow_with_the_tenants() {
+        for (tenants, shards) in [(1, 1), (20, 1), (200, 1), (200, 4)] {
+            let (mut limits, mut passed) =
+                (vec![TenantLimits::default(); shards as usize], Vec::new());
+            for window in 100..220_u64 {
+                let (owed_from_millis, now_millis) = (500 * window, 500 * (window + 1));
+                let terms = Terms { shards, reach_millis: 6_000, now_millis, owed_from_millis };
+                limits.iter_mut().for_each(|it| it.begin_window(500.0, terms, 256));
+                let (arrival, kind) =
+                    (Arrival::within(owed_from_millis..now_millis), FailureKind::new(b"a", b""));
+                let admits = |number: &u64| {
+                    let id = xxh3_128(&(window << 32 | number).to_le_bytes());
+                    let limits = &mut limits[(id >> 64) as usize % shards as usize];
+                    let limit = limits.of_tenant(&(id as u32 % tenants).to_string(), 20, &arrival);
+                    limit.admit(id.to_be_bytes(), Some(kind), 20, &arrival).is_some()
+                };
+                passed.push(20 * (0..250).filter(admits).count());
+                limits.iter_mut().for_each(TenantLimits::end_window);
+            }
+            let seconds = [&passed[..20], &passed].map(|it| it.iter().sum::<usize>() / 500);
+            assert!(
+                seconds[0] <= 21 && (60..=70).contains(&seconds[1]),
+                "{tenants} {shards} {seconds:?}"
+            );
+        }
     }
 
     #[test]
