@@ -160,6 +160,7 @@ was doing other work too. Every answer was right.
 - [The split of the crates](split-of-the-crates.md): `core` and `cluster` became thirteen, along the imports that they had.
 - [Exporting sampled traces](exporting-sampled-traces.md): the assembler decides what goes out, a limit that is shared among kinds of failure, and thresholds.
 - [Routing and tenants](routing-and-tenants.md): an exporter remembers its choices by window, and each tenant has a limit of its own.
+- [A tenant is a destination](tenants-as-destinations.md): a lane for each tenant, places before copies, and when retention may pass a refused one.
 - [Sending early](sending-early.md): some snapshots are pieces, and the table marks what they have had, so that an exporter remembers no trace.
 - [Keeping by ID](keeping-by-id.md): requests in the store, a record for each trace, links, and resending what was not exported.
 - [Parallel export](parallel-export.md): pages and batches on threads, many requests in flight, and shares among processes.

@@ -11,6 +11,7 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use etg_store::{ExporterName, ExporterTag, Store, StoreError};
+use futures::future::OptionFuture;
 use tokio::sync::OnceCell;
 
 use crate::ExportError;
@@ -23,11 +24,17 @@ pub struct Identity {
     pub target: u32,
     /// See [`ExporterTag::Peer`].
     pub peer: u32,
+    /// See [`ExporterTag::Port`]. It counts as part of the peer.
+    pub port: Option<u16>,
+    /// What the selection of traces has changed in `target`.
+    pub selection: u32,
 }
 
 impl Identity {
-    fn hash(self) -> u32 {
-        self.target ^ self.peer
+    /// A hash of where the traces go, whichever they are. The second lacks the port, as releases up to version 15 wrote it.
+    fn destinations(self) -> [u32; 2] {
+        let host = self.target ^ self.selection ^ self.peer;
+        [host ^ u32::from(self.port.unwrap_or(0)), host]
     }
 }
 
@@ -66,8 +73,13 @@ impl Claim {
 
     /// Whether the name is known to stand for another peer than that of `own`.
     pub async fn has_other_peer(&self, own: Identity) -> Result<bool, StoreError> {
-        Ok(!self.accepts_any_peer
-            && self.tag(ExporterTag::Peer).await?.is_some_and(|it| it != own.peer))
+        if self.accepts_any_peer {
+            return Ok(false);
+        }
+        let port = OptionFuture::from(own.port.map(|_| self.tag(ExporterTag::Port)));
+        let (peer, port) = tokio::join!(self.tag(ExporterTag::Peer), port);
+        Ok(peer?.is_some_and(|it| it != own.peer)
+            || port.transpose()?.flatten().is_some_and(|it| Some(it) != own.port.map(u32::from)))
     }
 
     /// Whether the name is known to stand for anything else than `own`.
@@ -78,8 +90,10 @@ impl Claim {
 
     /// Whether traces were sent to `own` under this name, and to another target since.
     pub async fn is_returning(&self, own: Identity) -> Result<bool, StoreError> {
-        Ok(self.tag(ExporterTag::HasSent(own.hash())).await?.is_some()
-            && self.tag(ExporterTag::Sender).await?.is_some_and(|it| it != own.hash())
+        let destinations @ [with_port, without] = own.destinations();
+        let has_sent = async |it| self.tag(ExporterTag::HasSent(it)).await.map(|it| it.is_some());
+        Ok((has_sent(with_port).await? || has_sent(without).await?)
+            && self.tag(ExporterTag::Sender).await?.is_some_and(|it| !destinations.contains(&it))
             && self.is_held_by_another(own).await?)
     }
 
@@ -89,18 +103,22 @@ impl Claim {
             // A process that accepts any peer leaves the peer of its running copies as it is.
             if !self.accepts_any_peer || self.holder().await? != Some(own.target) {
                 self.set(ExporterTag::Peer, own.peer).await?;
+                if let Some(port) = own.port {
+                    self.set(ExporterTag::Port, port.into()).await?;
+                }
             }
             self.set(ExporterTag::Target, own.target).await.map(|()| own)
         };
         self.own.get_or_try_init(write).await.map(drop)
     }
 
-    /// Records that a checkpoint is about to pass traces that this process has sent.
+    /// Records that a checkpoint is about to pass traces that the backend has accepted from this process.
     pub async fn note_sending(&self) -> Result<(), StoreError> {
         let Some(own) = self.own.get() else { return Ok(()) };
         let write = async || {
-            self.set(ExporterTag::HasSent(own.hash()), 1).await?;
-            self.set(ExporterTag::Sender, own.hash()).await
+            let [destination, _] = own.destinations();
+            self.set(ExporterTag::HasSent(destination), 1).await?;
+            self.set(ExporterTag::Sender, destination).await
         };
         self.has_noted_sending.get_or_try_init(write).await.map(drop)
     }

@@ -81,12 +81,13 @@ pub async fn run(
     health: &Health,
     export: impl AsyncFn(&Job) -> Result<Ended, ExportError> + Send + Sync + 'static,
 ) -> Result<(), ExportError> {
-    let (export, manifest, budget) =
-        (Arc::new(export), Arc::new(manifest.clone()), Budget::within(sharing.memory_bytes));
+    let (export, manifest) = (Arc::new(export), Arc::new(manifest.clone()));
     let (mut team, claim) =
         (Team::new(store, claim.name.clone(), sharing.heartbeat), Arc::new(claim));
     team.count_max = sharing.count_max;
     team.divide(sharing.count).await?;
+    let budget =
+        Budget::within(sharing.memory_bytes, team.count.max(sharing.count_max.unwrap_or(1)));
     let (mut jobs, mut running) = (JoinSet::new(), BTreeMap::<Share, GivenUpAt>::new());
     let mut wanted = BTreeSet::from_iter(team.is_alone().then_some(Share::WHOLE));
     let (mut result, mut departure, mut departed) = (Ok(()), None, None);
@@ -188,7 +189,7 @@ async fn run_job(
         info!("{} is taken", job.source.share);
     }
     tokio::select! {
-        ended = export(job) => ended,
+        ended = Box::pin(export(job)) => ended,
         () = job.overdue() => Ok(Ended::GivenUp),
     }
 }

@@ -14,7 +14,8 @@ pub async fn retry_while_unavailable<T>(
 ) -> Result<T, StoreError> {
     let mut has_waited = false;
     loop {
-        match operation().await {
+        // The store's futures are large. Inline, they would be copied onto the stacks of each share's threads many times.
+        match Box::pin(operation()).await {
             Err(error @ StoreError::Unavailable(_)) => {
                 if !std::mem::replace(&mut has_waited, true) {
                     warn!("waiting: {error}");

@@ -5,7 +5,7 @@
 //! | Under `exports/FOLDER/` | Meaning |
 //! |---|---|
 //! | `shares-N` | The export has at least N shares. Each smaller power of two has such a mark too |
-//! | `target`, `peer`, `sender`, `has-sent-HASH`, `partitions`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
+//! | `target`, `peer`, `port`, `sender`, `has-sent-HASH`, `partitions`, `generation`, `has-rejections`, `has-losses` | An [`ExporterTag`]. It is replaced |
 //! | `members/ID` | The heartbeat of one process, as a [`Member`]. It is replaced, and decides only who does the work |
 //! | `bell` | Replaced when a process has come or gone, or runs other shares |
 
@@ -45,6 +45,8 @@ pub enum ExporterTag {
     Target,
     /// A hash of the backend's host and the client certificate's subject, or of the Kafka cluster's ID.
     Peer,
+    /// The OTLP backend's port.
+    Port,
     /// A hash of the OTLP target and peer that was the last to begin sending.
     Sender,
     /// Set once the OTLP target and peer with this hash has begun sending.
@@ -63,6 +65,7 @@ fn tag_name(exporter: &ExporterName, tag: ExporterTag) -> Path {
     exporter.folder().join(match tag {
         ExporterTag::Target => "target".into(),
         ExporterTag::Peer => "peer".into(),
+        ExporterTag::Port => "port".into(),
         ExporterTag::Sender => "sender".into(),
         ExporterTag::HasSent(hash) => format!("has-sent-{hash:08x}"),
         ExporterTag::Partitions => "partitions".into(),

@@ -269,6 +269,11 @@ impl Record {
         Self::new(id, window, Event::Renewed { released_in: past.released_in })
     }
 
+    /// Whether it renews a trace that may have been released before `window`.
+    pub fn renews_release_before(&self, window: WindowId) -> bool {
+        matches!(self.event, Event::Renewed { released_in } if released_in < Some(window))
+    }
+
     /// The trace may have been output, but it is unknown with which spans. All that are pulled from now on are late.
     pub fn given_up(id: TraceId, window: WindowId) -> Self {
         Self::renewed(id, window, &Past::default())

@@ -196,7 +196,7 @@ pub struct OtlpArgs {
     /// for --class or --where]
     #[arg(long, value_parser = name)]
     name: Option<String>,
-    /// Say that the checkpoint's backend is this one, although other copies reach it by another host or client certificate,
+    /// Say that the checkpoint's backend is this one, although other copies reach it by another host, port or client certificate,
     /// or an earlier URL or token has come back into use
     #[arg(long)]
     same_backend: bool,
@@ -299,7 +299,10 @@ async fn to_kafka(args: KafkaArgs) -> Result<()> {
     let is_name_chosen = args.name.is_some();
     let mut settings = kafka::Settings {
         client,
-        checkpoints_topic: args.checkpoints_topic.unwrap_or_else(|| format!("{topic}-bookmarks")),
+        checkpoints_topic: args
+            .checkpoints_topic
+            .unwrap_or_else(|| kafka::default_checkpoints_topic(&topic)),
+        is_fenced_apart: false,
         name: args.name.unwrap_or_else(|| topic.clone()),
         is_name_chosen,
         topic,

@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use etg_store::Share;
 use rdkafka::consumer::{BaseConsumer, Consumer};
-use rdkafka::error::KafkaResult;
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::BaseRecord;
 use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 use serde::{Deserialize, Serialize};
@@ -53,6 +54,9 @@ pub struct Progress {
     /// How many [partitions](super::partitions) the shares divide. Without that, they divide the store's keys.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partitions: Option<u32>,
+    /// It was committed with [such a transactional ID](Settings::is_fenced_apart).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_fenced_apart: bool,
 }
 
 /// The settings of a consumer that reads a few records, with this `isolation.level`.
@@ -66,8 +70,23 @@ pub fn consumer_config(client: &ClientConfig, isolation: &str) -> ClientConfig {
     config
 }
 
+/// The next record or error within `time`. That one broker cannot be reached is no error, as the consumer goes on with the others.
+pub fn poll(consumer: &BaseConsumer, time: Duration) -> Option<KafkaResult<BorrowedMessage<'_>>> {
+    use RDKafkaErrorCode::{AllBrokersDown, BrokerTransportFailure, Resolve};
+    let deadline = Instant::now() + time;
+    loop {
+        match consumer.poll(deadline.checked_duration_since(Instant::now())?)? {
+            Err(KafkaError::MessageConsumption(
+                AllBrokersDown | BrokerTransportFailure | Resolve,
+            )) => {}
+            polled => return Some(polled),
+        }
+    }
+}
+
 pub struct Checkpoints {
     settings: Settings,
+    identity: String,
     /// The identities of the shares that this one was cut from.
     ancestors: Vec<String>,
     topic: String,
@@ -80,6 +99,7 @@ impl Checkpoints {
         let key = format!("{}/{}", settings.topic, identity(store_id, share));
         Self {
             settings: settings.clone(),
+            identity: identity(store_id, share),
             ancestors: share.lineage().skip(1).map(|it| identity(store_id, it)).collect(),
             topic: settings.checkpoints_topic.clone(),
             marker_key: format!("{key}/claim"),
@@ -110,6 +130,21 @@ impl Checkpoints {
                 None if from == first => return Ok(None),
                 None => look_back *= 16,
             }
+        }
+    }
+
+    /// As [`Self::recover`], for a `session` of this share. If the checkpoint was committed under the transactional ID of version 15,
+    /// which that session has not fenced, it does so first.
+    pub fn take_over(&self, session: &Session) -> Result<Option<Committed>, Failure> {
+        match self.recover(session)? {
+            Some(Committed::At(it)) if self.settings.is_fenced_apart && !it.is_fenced_apart => {
+                Session::begin(
+                    &Settings { is_fenced_apart: false, ..self.settings.clone() },
+                    &self.identity,
+                )?;
+                self.recover(session)
+            }
+            found => Ok(found),
         }
     }
 
@@ -156,7 +191,7 @@ impl Checkpoints {
             {
                 _ = Session::begin(&self.settings, ancestor);
             }
-            let Some(record) = consumer.poll(POLL_INTERVAL).transpose()? else { continue };
+            let Some(record) = poll(&consumer, POLL_INTERVAL).transpose()? else { continue };
             last_heard = Instant::now();
             if record.payload() == Some(marker.as_bytes()) {
                 return Ok(checkpoint);

@@ -39,7 +39,7 @@ pub async fn beginning(
         }
         let session = Session::begin(settings, &identity)?;
         let mut receipt = pin::receipt(source, ancestor, destination).await?;
-        match reconcile(settings, checkpoints.recover(&session)?, &mut receipt)? {
+        match reconcile(settings, checkpoints.take_over(&session)?, &mut receipt)? {
             // Another process has written it since the look above.
             Some(Committed::Divided { divided_at }) => {
                 position = divided_at;

@@ -28,6 +28,7 @@ mod transaction_size;
 
 use std::time::{Duration, Instant};
 
+use etg_core::Version;
 use etg_store::{ExporterName, Manifest, Share, Store, StoreError};
 pub use rdkafka::ClientConfig;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
@@ -43,7 +44,7 @@ use self::pin::Pin;
 use self::receipt::{Destination, Receipt};
 use self::records::{Encoding, Pieces, RecordWriter};
 use self::session::Session;
-pub use self::settings::Settings;
+pub use self::settings::{Settings, default_checkpoints_topic};
 use self::topics::Topics;
 use self::transaction_size::TransactionSize;
 use crate::claim::Claim;
@@ -217,6 +218,11 @@ impl Exporter<'_> {
 
     /// Gets the topics ready. It also returns how many partitions that of the traces has.
     async fn prepare(&mut self) -> Result<(Destination, u32), Failure> {
+        let Source { store, manifest, share, router, .. } = &self.job.source;
+        retry_while_unavailable(async || store.check_version().await).await?;
+        self.settings.is_fenced_apart = store.version() >= Some(Version::V16)
+            && self.settings.checkpoints_topic != default_checkpoints_topic(&self.settings.topic);
+        self.checkpoints = Checkpoints::new(&self.settings, manifest.output_id(), *share);
         let topics = Topics::look(&self.settings)?;
         let (own, starts_over) = (topics.identity(), topics.checkpoints.is_none());
         let (claim, target) = (&self.job.claim, own.target);
@@ -224,6 +230,10 @@ impl Exporter<'_> {
             && retry_while_unavailable(async || claim.has_other_peer(own).await).await?
         {
             return Err(ExportError::Displaced { name: claim.name.clone(), target }.into());
+        }
+        if router.selection.condition.is_some() {
+            let folders = async || naming::route_folders(store, &self.settings, target).await;
+            router.chosen.keep_in(retry_while_unavailable(folders).await?).await;
         }
         let destination = self.pin.destination(&self.job.source, target, starts_over).await?;
         topics.prepare().await?;
@@ -241,7 +251,7 @@ impl Exporter<'_> {
         receipt: &mut Receipt,
         partitions_now: u32,
     ) -> Result<Ended, Failure> {
-        let Progress { position, partitions } = receipt.progress;
+        let Progress { position, partitions, .. } = receipt.progress;
         let Settings { ref topic, format, record_bytes_max, takeover, .. } = self.settings;
         info!("exporting to {topic}, from {}", position.checkpoint);
         position.loss.log_total(self.job.source.share);
@@ -281,7 +291,11 @@ impl Exporter<'_> {
                 |is_done| self.transaction_size.adapt(bytes, opened_at.elapsed(), is_done);
             let Batch { position, caught_up_at, is_last, .. } =
                 filled.inspect_err(|_| adapt(false))?;
-            let checkpoint = Committed::At(Progress { position, partitions });
+            let checkpoint = Committed::At(Progress {
+                position,
+                partitions,
+                is_fenced_apart: self.settings.is_fenced_apart,
+            });
             self.checkpoints.send(session, &checkpoint).inspect_err(|_| adapt(false))?;
             retry_while_unavailable(async || source.router.chosen.save().await).await?;
             let logging = position.loss.delay_exit(logged_loss).await;
@@ -319,7 +333,7 @@ impl Exporter<'_> {
         let mut stored = pin::receipt(source, *share, destination).await?;
         // A share that has run before keeps its division, also if Kafka has lost the mark of that.
         let division = stored.as_ref().map(|it| it.progress.partitions);
-        let found = self.checkpoints.recover(session)?;
+        let found = self.checkpoints.take_over(session)?;
         if let Some(Committed::At(progress)) = &found {
             self.check_selection(progress, stored.as_ref())?;
         }
@@ -332,6 +346,7 @@ impl Exporter<'_> {
                 let first = Progress {
                     position,
                     partitions: division.unwrap_or(divides_partitions.then_some(partitions_now)),
+                    is_fenced_apart: self.settings.is_fenced_apart,
                 };
                 dividing::beginning((&self.settings, destination), (source, session), first).await?
             }

@@ -133,7 +133,7 @@ fn seek(consumer: &BaseConsumer, topic: &str, partition: i32, offset: i64) -> Re
 
 /// Returns `None` at the end of the partition.
 fn next_record(consumer: &BaseConsumer, timeout: Duration) -> Result<Option<LastRecord>, Failure> {
-    match consumer.poll(timeout) {
+    match super::checkpoints::poll(consumer, timeout) {
         Some(Ok(found)) => Ok(Some(LastRecord::of(&found))),
         Some(Err(KafkaError::PartitionEOF(_))) => Ok(None),
         Some(Err(error)) => Err(error.into()),

@@ -112,10 +112,14 @@ impl Session {
             }
         }
         let debug = config.get("debug").map_or("broker".into(), |own| format!("{own},broker"));
+        let mut id = format!("etg-{}-{identity}", settings.topic);
+        if settings.is_fenced_apart {
+            id += &format!("-{:08x}", xxh3_64(settings.checkpoints_topic.as_bytes()) as u32);
+        }
         let producer: BaseProducer<_> = config
             .set("debug", debug)
             .set_log_level(RDKafkaLogLevel::Debug)
-            .set("transactional.id", format!("etg-{}-{identity}", settings.topic))
+            .set("transactional.id", id)
             .set("acks", "all")
             .set("linger.ms", "2")
             .set("message.max.bytes", settings.record_bytes_max.to_string())

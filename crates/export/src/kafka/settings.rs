@@ -22,6 +22,9 @@ pub struct Settings {
     pub is_name_chosen: bool,
     /// The compacted topic for the checkpoint, which is created if need be.
     pub checkpoints_topic: String,
+    /// Whether the transactional IDs name that topic, so that exports with other checkpoints do not fence this one. The exporter
+    /// sets this for each session, unless it is the default topic or the store may have exporters of version 15.
+    pub is_fenced_apart: bool,
     /// The export is divided into at least so many shares, which must be a power of two.
     pub shares: crate::Sharing,
     /// If the export is not divided yet, its shares are to divide the store's keys, and not the topic's partitions. Each then reads
@@ -36,4 +39,9 @@ pub struct Settings {
     pub takeover: Duration,
     /// How long to wait for an answer from Kafka before ending the session.
     pub timeout: Duration,
+}
+
+/// The topic for the checkpoints of an export to `topic`, unless the user names another.
+pub fn default_checkpoints_topic(topic: &str) -> String {
+    format!("{topic}-bookmarks")
 }

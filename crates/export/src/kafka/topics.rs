@@ -66,7 +66,7 @@ impl<'a> Topics<'a> {
         let Settings { topic, checkpoints_topic, timeout, .. } = self.settings;
         let cluster = self.admin.inner().fetch_cluster_id(*timeout).unwrap_or_default();
         let target = xxh3_64(format!("{cluster}/{topic}/{checkpoints_topic}").as_bytes()) as u32;
-        Identity { target, peer: xxh3_64(cluster.as_bytes()) as u32 }
+        Identity { target, peer: xxh3_64(cluster.as_bytes()) as u32, port: None, selection: 0 }
     }
 
     /// Creates the checkpoint topic if necessary, and checks that it is compacted. With time-based retention, Kafka would

@@ -411,7 +411,7 @@ impl Delivery {
         match (failure, origin) {
             (_, Origin::New) => false,
             (Outcome::Retry { .. }, _) => matches!(origin, Origin::SetAside(3..)),
-            (Outcome::Failed(_) | Outcome::Foreign(_), _) => {
+            (Outcome::Failed(_) | Outcome::Forbidden(_) | Outcome::Foreign(_), _) => {
                 self.is_ending || matches!(origin, Origin::SetAside(2..))
             }
             _ => self.is_ending || origin != Origin::Backlog(0),

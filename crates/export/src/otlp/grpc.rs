@@ -42,8 +42,9 @@ pub struct Client {
 
 impl Client {
     pub fn new(target: &Target) -> Result<Self, transport::Error> {
-        let mut endpoint =
-            Endpoint::from_shared(target.endpoint.clone())?.user_agent(USER_AGENT)?;
+        let mut endpoint = Endpoint::from_shared(target.endpoint.clone())?
+            .user_agent(USER_AGENT)?
+            .connect_timeout(target.connect_timeout());
         if endpoint.uri().scheme_str() == Some("https") {
             let mut tls = match &target.authority_pem {
                 Some(pem) => ClientTlsConfig::new().ca_certificate(Certificate::from_pem(pem)),
@@ -134,9 +135,8 @@ fn outcome_of(status: &Status) -> Outcome {
         }
         (Code::InvalidArgument, _) => Outcome::Invalid(reason),
         (Code::Unknown | Code::Internal | Code::FailedPrecondition, _)
-        | (Code::AlreadyExists | Code::ResourceExhausted | Code::PermissionDenied, _) => {
-            Outcome::Failed(reason)
-        }
+        | (Code::AlreadyExists | Code::ResourceExhausted, _) => Outcome::Failed(reason),
+        (Code::PermissionDenied, _) => Outcome::Forbidden(reason),
         _ => Outcome::Refused(reason),
     }
 }

@@ -35,6 +35,7 @@ fn new_pool(target: &Target) -> reqwest::Result<reqwest::Client> {
     let mut builder = reqwest::Client::builder()
         .redirect(Policy::none())
         .user_agent(USER_AGENT)
+        .connect_timeout(target.connect_timeout())
         .timeout(target.timeout)
         .default_headers(target.headers.clone());
     if let Some(pem) = &target.authority_pem {
@@ -139,6 +140,7 @@ fn outcome_of(status: StatusCode, headers: &HeaderMap, answer: &[u8]) -> Outcome
         400 | 422 => Outcome::Invalid(reason),
         // These are about the address or the credentials, whatever the request holds.
         300..400 | 401 | 404 | 405 | 407 => Outcome::Refused(reason),
+        403 => Outcome::Forbidden(reason),
         // A firewall may give any other answer to a trace that quotes an attack.
         _ => Outcome::Failed(reason),
     }

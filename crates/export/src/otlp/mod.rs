@@ -58,7 +58,6 @@ use self::mending::{Mending, Pace};
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
 use self::request::{Request, Spans};
-use self::standing::Standings;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::tenant_header::tenant_header_name;
 use self::tenants::Pool;
@@ -171,12 +170,11 @@ pub async fn run(
     let losses = Arc::<Mutex<Losses>>::default();
     let (noted, name) = (losses.clone(), shares.0.name.clone());
     // An acceptance shows that the address is right for the whole process, whichever shares it runs later.
-    let (standings, pool) = (Standings::default(), Pool::within(settings.shares.memory_bytes));
+    let (client, pool) =
+        (Client::new(&settings.target)?, Pool::within(settings.shares.memory_bytes));
     let selection = settings.selection.clone();
     let export = async move |job: &Job| {
-        let mut client = Client::new(&settings.target)?;
-        client.standings = standings.clone();
-        export(job, (client, pool.clone()), &settings, &noted).await
+        export(job, (client.with_own_pause(), pool.clone()), &settings, &noted).await
     };
     sharing::run((store, manifest, selection), shares, health, export).await?;
     let losses = Losses { rejected_spans: health.rejected_spans(), ..*losses.lock().unwrap() };

@@ -28,6 +28,8 @@ pub enum Outcome {
     Invalid(String),
     /// The request has failed, either because of its spans or because the receiver is broken.
     Failed(String),
+    /// As [`Self::Failed`], but either the credentials lack a right, or a firewall dislikes some span.
+    Forbidden(String),
     /// The status is a success, but the body is no export response. Either the address is wrong, or something
     /// before the receiver has answered in its place.
     Foreign(String),
@@ -77,6 +79,7 @@ impl Outcome {
             | Self::TooLarge(reason)
             | Self::Invalid(reason)
             | Self::Failed(reason)
+            | Self::Forbidden(reason)
             | Self::Foreign(reason)
             | Self::Refused(reason) => Some(reason),
         }

@@ -40,7 +40,7 @@ async fn try_for(client: &mut Client, tenant: &Tenant) -> Result<(), ExportError
     let mut retries = 0;
     for attempt in 0.. {
         let reason = match client.send(Bytes::from_static(NO_SPANS), tenant).await {
-            Outcome::Refused(reason) | Outcome::Foreign(reason) => {
+            Outcome::Refused(reason) | Outcome::Forbidden(reason) | Outcome::Foreign(reason) => {
                 return Err(ExportError::Refused(format!("the receiver answered {reason}")));
             }
             Outcome::Unreachable(reason) => reason,

@@ -26,6 +26,8 @@ pub async fn claim(
     let identity = Identity {
         target: target.identity(manifest.id) ^ selection,
         peer: target.peer(manifest.id),
+        port: target.port(),
+        selection,
     };
     let fingerprint = target.fingerprint(manifest.id);
     let holder = retry_while_unavailable(async || claim.holder().await).await?;

@@ -8,6 +8,8 @@ use percent_encoding::percent_decode_str;
 /// How the exporter names itself, unless the headers say otherwise.
 pub(super) const USER_AGENT: &str = concat!("etg/", env!("CARGO_PKG_VERSION"));
 
+const CONNECT_TIMEOUT_MAX: Duration = Duration::from_secs(5);
+
 /// How OTLP is carried.
 #[derive(Clone, Copy, Debug)]
 pub enum Protocol {
@@ -41,6 +43,11 @@ pub struct Target {
 }
 
 impl Target {
+    /// How long connecting may take. The clients divide that among a name's addresses, so a dead one does not hide the others.
+    pub(super) fn connect_timeout(&self) -> Duration {
+        CONNECT_TIMEOUT_MAX.min(self.timeout)
+    }
+
     /// Tells this receiver from another on the same host, such as another tenant's. It is short and salted, so
     /// that it gives no token away.
     pub(super) fn fingerprint(&self, salt: u64) -> u32 {
@@ -62,8 +69,7 @@ impl Target {
         self.fingerprint(salt) ^ u32::from(hash as u16)
     }
 
-    /// A hash of the backend's host and of the subject of the client certificate, which a renewal leaves as it is. The port is
-    /// left out, as one backend has several.
+    /// A hash of the backend's host and of the subject of the client certificate, which a renewal leaves as it is.
     pub(super) fn peer(&self, salt: u64) -> u32 {
         let url = reqwest::Url::parse(&self.endpoint).ok();
         let host = url.as_ref().and_then(|it| it.host_str()).unwrap_or_default();
@@ -74,6 +80,10 @@ impl Target {
         });
         let peer = format!("{host}\n{}", subject.unwrap_or_default());
         xxhash_rust::xxh3::xxh3_64_with_seed(peer.as_bytes(), salt) as u32
+    }
+
+    pub(super) fn port(&self) -> Option<u16> {
+        reqwest::Url::parse(&self.endpoint).ok()?.port_or_known_default()
     }
 
     /// Whether `other` is the [identity](Self::identity) of a target with this fingerprint and another query.

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
 use etg_store::{Checkpoint, Next, Output, StoreError};
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
 use super::reader::Reader;
@@ -21,6 +22,8 @@ use crate::unavailable::retry_while_unavailable;
 const BATCH_TIME: Duration = Duration::from_millis(200);
 /// The same for one that is read again, which includes opening its first part.
 const REREAD_TIME: Duration = Duration::from_millis(500);
+/// A share may keep its turn for this long while others wait.
+const TURN_TIME: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// How often an idle follower checks that the part it is waiting for has not been lost.
 const LOSS_CHECK_INTERVAL: Duration = Duration::from_secs(10);
@@ -54,6 +57,10 @@ pub struct Follower {
     reader: Reader,
     health: ShareHealth,
     is_caught_up: bool,
+    /// Its [turn](super::Budget::turns), and when that began.
+    turn: Option<(OwnedSemaphorePermit, Instant)>,
+    /// Its reader holds nothing.
+    is_drained: bool,
 }
 
 impl Follower {
@@ -65,7 +72,34 @@ impl Follower {
         let mut reader =
             Reader::new(&source, output, (checkpoint, history, sampled, early), sizes.piece_bytes);
         reader.output_before_min = from.output_before_min;
-        Self { source, sizes, passed, loss, reader, health, is_caught_up: false }
+        Self {
+            source,
+            sizes,
+            passed,
+            loss,
+            reader,
+            health,
+            is_caught_up: false,
+            turn: None,
+            is_drained: true,
+        }
+    }
+
+    /// Lets another share read, if this one has nothing left in memory. Call it once the last batch is within the budget.
+    pub fn end_turn_if_drained(&mut self) {
+        self.turn.take_if(|_| self.is_drained);
+    }
+
+    async fn take_turn(&mut self) {
+        let turns = &self.source.budget.turns;
+        if let Some((_, began)) = &self.turn {
+            self.reader.is_yielding |=
+                began.elapsed() > TURN_TIME && turns.available_permits() == 0;
+        } else {
+            let turn = turns.clone().acquire_owned().await.expect("it is never closed");
+            (self.turn, self.reader.is_yielding) = (Some((turn, Instant::now())), false);
+        }
+        self.is_drained = false;
     }
 
     /// Returns the traces that are available now. If the previous batch reached the end of the
@@ -75,6 +109,7 @@ impl Follower {
             let waited = self.wait_before_polling().await;
             self.skip_if_expired(waited).await?;
         }
+        self.take_turn().await;
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         let (mut contexts, mut last_end) = (SharedSize::default(), Checkpoint::default());
         let (checkpoint, is_last) = loop {
@@ -88,7 +123,8 @@ impl Follower {
             }
             let Some(next) = self.skip_if_expired(next).await? else { continue };
             let Next::Page(trace) = next else {
-                self.is_caught_up = true;
+                self.is_caught_up = !self.reader.is_yielding || matches!(next, Next::End);
+                self.is_drained = true;
                 break (self.reader.awaited(), matches!(next, Next::End));
             };
             let (end, added_bytes) = (trace.end(), self.sizes.added_by(&trace, &mut contexts));

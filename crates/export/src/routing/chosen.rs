@@ -9,11 +9,13 @@
 //! it follows. The groups that this process has read from their start are in memory as far as they fit, and need no request.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
 use etg_span::TraceKey;
 use etg_store::{ExporterName, Share, Store, StoreError, WindowGroup};
+use futures::future::try_join_all;
 use tokio::sync::Mutex;
 
 /// All shares of an export together keep so many keys in memory, which takes about 30 MB.
@@ -24,13 +26,30 @@ type Keys = BTreeSet<TraceKey>;
 
 pub struct Chosen {
     store: Store,
-    exporter: ExporterName,
+    /// The store is swept for all shares by the first.
+    sweeps: bool,
     keys_max: usize,
     memory: Mutex<Memory>,
 }
 
+/// Whose folders in the store have the choices.
+#[derive(Clone, Default, PartialEq)]
+pub struct Folders {
+    /// Each new choice goes into all of these.
+    pub own: Vec<ExporterName>,
+    /// These may have older ones.
+    pub earlier: Vec<ExporterName>,
+}
+
+impl Folders {
+    fn all(&self) -> impl Iterator<Item = &ExporterName> {
+        self.own.iter().chain(&self.earlier)
+    }
+}
+
 #[derive(Default)]
 struct Memory {
+    folders: Folders,
     groups: BTreeMap<WindowGroup, Group>,
     /// The sum of their keys, and one for each group.
     size: usize,
@@ -38,6 +57,8 @@ struct Memory {
     stored_until: WindowGroup,
     unsaved: BTreeMap<WindowGroup, Keys>,
     swept_at: Option<Instant>,
+    /// Below which group each folder is swept. It is locked during a sweep.
+    swept_below: Arc<Mutex<Vec<WindowGroup>>>,
 }
 
 #[derive(Default)]
@@ -69,12 +90,18 @@ impl Memory {
 impl Chosen {
     pub fn new(store: &Store, exporter: &ExporterName, share: Share) -> Self {
         let keys_max = KEYS_MAX / share.count() as usize;
+        let folders = Folders { own: vec![exporter.clone()], earlier: Vec::new() };
         Self {
             store: store.clone(),
-            exporter: exporter.clone(),
+            sweeps: Share::all(share.count()).next() == Some(share),
             keys_max,
-            memory: Mutex::default(),
+            memory: Memory { folders, ..Memory::default() }.into(),
         }
+    }
+
+    /// Uses these `folders` in place of the exporter's own. Call this before [`Self::resume_at`].
+    pub async fn keep_in(&self, folders: Folders) {
+        self.memory.lock().await.folders = folders;
     }
 
     /// The reading goes on at `window`, and another process may have judged any part up to there.
@@ -104,7 +131,9 @@ impl Chosen {
         for (group, mut keys) in by_group {
             let mut groups = BTreeSet::from_iter(group);
             if group.is_none() {
-                groups.extend(self.store.routed_groups(&self.exporter).await?);
+                for folder in memory.folders.all() {
+                    groups.extend(self.store.routed_groups(folder).await?);
+                }
                 groups.extend(memory.unsaved.keys());
             }
             for group in groups.into_iter().rev() {
@@ -114,10 +143,11 @@ impl Chosen {
                 if group <= memory.stored_until
                     && !memory.groups.get(&group).is_some_and(|it| it.is_loaded)
                 {
-                    let stored = self.store.routed(&self.exporter, group).await?;
+                    let reads = memory.folders.all().map(|it| self.store.routed(it, group));
+                    let stored = try_join_all(reads).await?.into_iter().flatten();
                     let unsaved = memory.unsaved.get(&group).cloned().unwrap_or_default();
                     memory.shrink_to(self.keys_max);
-                    memory.add(group, stored.into_iter().chain(unsaved)).is_loaded = true;
+                    memory.add(group, stored.chain(unsaved)).is_loaded = true;
                 }
                 let known = memory.groups.get(&group);
                 found.extend(
@@ -130,18 +160,26 @@ impl Chosen {
 
     /// Saves all choices so far. Call this before saving a checkpoint.
     pub async fn save(&self) -> Result<(), StoreError> {
-        let mut memory = self.memory.lock().await;
-        let is_sweep_due = !memory.unsaved.is_empty()
-            && memory.swept_at.is_none_or(|at| at.elapsed() > SWEEP_INTERVAL);
-        while let Some(first) = memory.unsaved.first_entry() {
-            self.store.add_routed(&self.exporter, *first.key(), first.get()).await?;
+        let Memory { folders, unsaved, swept_at, swept_below, .. } = &mut *self.memory.lock().await;
+        let is_sweep_due = self.sweeps
+            && !unsaved.is_empty()
+            && swept_at.is_none_or(|at| at.elapsed() > SWEEP_INTERVAL);
+        while let Some(first) = unsaved.first_entry() {
+            let writes =
+                folders.own.iter().map(|it| self.store.add_routed(it, *first.key(), first.get()));
+            try_join_all(writes).await?;
             first.remove();
         }
-        if is_sweep_due {
-            memory.swept_at = Some(Instant::now());
-            let (store, exporter) = (self.store.clone(), self.exporter.clone());
+        if is_sweep_due && let Ok(mut swept_below) = swept_below.clone().try_lock_owned() {
+            *swept_at = Some(Instant::now());
+            let (store, folders) = (self.store.clone(), folders.clone());
+            swept_below.resize(folders.all().count(), WindowGroup::default());
             // No trace waits for the sweep, and the next one deletes what this one has left.
-            tokio::spawn(async move { store.sweep_routed(&exporter).await });
+            tokio::spawn(async move {
+                for (folder, group) in folders.all().zip(swept_below.iter_mut()) {
+                    *group = store.sweep_routed(folder, *group).await.unwrap_or(*group);
+                }
+            });
         }
         Ok(())
     }

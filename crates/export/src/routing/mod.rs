@@ -18,7 +18,7 @@ use etg_policy::SpanCondition;
 use etg_span::{TraceId, TraceKey};
 use etg_store::{ExporterName, Manifest, OpenPart, Section, Sections, Share, Store, StoreError};
 
-pub use self::chosen::Chosen;
+pub use self::chosen::{Chosen, Folders};
 
 /// The traces with an error, those without, or both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

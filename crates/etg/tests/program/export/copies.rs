@@ -97,7 +97,7 @@ fn an_undivided_exporter_that_wakes_does_not_put_the_checkpoint_back() {
     let mut sleeper = otlp::export(&world, &broken, "grpc", "");
     producer.until_logged(&mut sleeper, "will be sent again later", 4);
     sleeper.signal(Signal::STOP);
-    let mut other = otlp::export(&world, &healthy, "grpc", "");
+    let mut other = otlp::export(&world, &healthy, "grpc", "--same-backend");
     // The second round deletes windows that the sleeper has not read ahead.
     (0..2).for_each(|_| producer.outlive_all_parts(&mut up));
     world.end_streams();

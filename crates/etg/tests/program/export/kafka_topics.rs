@@ -6,6 +6,7 @@ use super::kafka::{assert_lines_once, export, kafka_with};
 use super::shares::{IN_TIME, Producer};
 use super::topic::PARTITIONS;
 use super::*;
+use crate::harness::wait_for;
 
 /// Restarts the only broker without the logs of the partitions whose names begin with `prefix`.
 fn lose_logs(kafka: &mut Kafka, prefix: &str) {
@@ -177,4 +178,19 @@ fn the_pieces_of_a_trace_stay_in_one_partition_while_the_topic_grows() {
     let mut again = export(&world, &kafka.bootstrap(), "traces", "--format lines");
     again.succeeds();
     assert!((exporter.stderr() + &again.stderr()).contains("traces has grown from 1 to"));
+}
+
+/// Each of its consumers tries the addresses in a random order.
+#[test]
+fn addresses_of_brokers_that_are_down_end_no_session() {
+    let (world, kafka) = (finished_world(), kafka::kafka_with(&["traces"], &[]));
+    let dead = (0..8).map(|_| format!("127.0.0.1:{}", etg_harness::free_port().unwrap()));
+    let brokers = Vec::from_iter(dead.chain([kafka.bootstrap()])).join(",");
+    let mut exporter = kafka::export(&world, &brokers, "traces", "--format lines");
+    wait_for("its end", || {
+        assert!(!exporter.stderr().contains("Message consumption error"), "{}", exporter.stderr());
+        (!exporter.is_running()).then_some(())
+    });
+    exporter.succeeds();
+    kafka::assert_lines_once(&world, &kafka, "traces");
 }

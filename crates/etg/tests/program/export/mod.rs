@@ -5,6 +5,7 @@ mod copies;
 mod early;
 mod failing;
 mod forwarding;
+mod identity;
 mod kafka;
 mod kafka_topics;
 mod keeping;

@@ -41,6 +41,7 @@ pub enum Answer {
     /// An internal error, which does not say whether the spans or the receiver are to blame.
     Fail,
     Unauthenticated,
+    Forbidden,
     /// Never answers.
     Silence,
 }
@@ -102,6 +103,16 @@ impl Receiver {
         self.service.calls.lock().unwrap().clone()
     }
 
+    /// How many spans it has accepted.
+    pub fn spans_taken(&self) -> usize {
+        let calls = self.service.calls.lock().unwrap();
+        let resources = calls
+            .iter()
+            .filter(|it| it.answer == Answer::Accept)
+            .flat_map(|it| &it.request.resource_spans);
+        resources.flat_map(|it| &it.scope_spans).map(|it| it.spans.len()).sum()
+    }
+
     /// What it took, wholly or in part.
     pub fn taken(&self) -> SpanIds {
         let calls = self.service.calls.lock().unwrap();
@@ -141,6 +152,7 @@ impl Service {
             Answer::Page => axum::response::Html("<p>Back soon</p>").into_response(),
             Answer::Invalid => (StatusCode::BAD_REQUEST, "a bad span").into_response(),
             Answer::Fail => (StatusCode::INTERNAL_SERVER_ERROR, "a crash").into_response(),
+            Answer::Forbidden => (StatusCode::FORBIDDEN, "a bad token").into_response(),
             Answer::Unauthenticated => (StatusCode::UNAUTHORIZED, "a bad token").into_response(),
         }
     }
@@ -166,6 +178,7 @@ impl TraceService for Service {
             Answer::Ban | Answer::TooLarge | Answer::Page => panic!("this answer is for HTTP"),
             Answer::Invalid => Status::invalid_argument("a bad span"),
             Answer::Fail => Status::internal("a crash"),
+            Answer::Forbidden => Status::permission_denied("a bad token"),
             Answer::Unauthenticated => Status::unauthenticated("a bad token"),
         })
     }

@@ -66,7 +66,10 @@ pub fn by_tenant(receiver: &Receiver) -> BTreeMap<String, Vec<(u64, usize)>> {
     let mut requests = BTreeMap::<_, Vec<_>>::new();
     for call in receiver.calls().into_iter().filter(|it| it.answer == Answer::Accept) {
         let tenant = call.headers["x-tenant"].to_str().unwrap().to_owned();
-        requests.entry(tenant).or_default().push(call.request);
+        // A request without spans only tries a new target.
+        if !span_ids([call.request.clone()]).is_empty() {
+            requests.entry(tenant).or_default().push(call.request);
+        }
     }
     requests.into_iter().map(|(tenant, requests)| (tenant, sizes(span_ids(requests)))).collect()
 }

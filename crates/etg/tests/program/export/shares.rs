@@ -316,3 +316,20 @@ fn the_records_of_a_trace_are_consecutive_in_the_partition_of_an_undivided_expor
     });
     assert!(keys[0] == keys[1]);
 }
+
+#[test]
+fn one_process_with_many_shares_keeps_to_its_memory() {
+    let (world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
+    let mut up = world.up_live(IN_TIME);
+    for round in 0..20 {
+        let line = |number: u64| {
+            let pad = format!("{:016x}", noise(round, number)).repeat(600);
+            format!("{:x}|1|1|0|9|svc|op|h|error=1&pad={pad}\n", 1_000 * round + number)
+        };
+        world.append(0, String::from_iter((1..=1_000).map(line)));
+    }
+    world.await_all_traces(&mut up);
+    let mut exporter = otlp::export(&world, &receiver, "grpc", "--shares 32 --memory 96MiB");
+    exporter.runs_until("all traces", || receiver.spans_taken() == 20_000);
+    assert!(exporter.peak_memory_bytes() < 96 << 20, "{}", exporter.peak_memory_bytes());
+}

@@ -128,7 +128,7 @@ fn a_copy_that_gets_no_answers_loses_its_shares_before_any_timeout() {
     let _up = world.up_live(IN_TIME);
     let mut cut_off = export(&world, &silent, "http", "--shares 4 --timeout 1h");
     cut_off.runs_until("a request", || !silent.calls().is_empty());
-    let mut other = export(&world, &healthy, "http", "--shares 4");
+    let mut other = export(&world, &healthy, "http", "--shares 4 --same-backend");
     other.runs_until("every trace", || healthy.taken().len() == 100);
     assert!(cut_off.is_running());
 }
@@ -217,4 +217,27 @@ fn a_connection_of_http_2_is_left_once_it_falls_silent() {
     export_trace("a1");
     crate::harness::send(replicas[0].1.pid(), Signal::STOP);
     export_trace("a2");
+}
+
+/// A socket with a full queue drops further attempts to connect, as a machine that is gone does.
+#[test]
+fn an_address_that_drops_packets_is_given_up_long_before_the_timeout() {
+    let (world, socket) = (
+        finished_world(),
+        socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap(),
+    );
+    socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 1], 0)).into()).unwrap();
+    socket.listen(0).unwrap();
+    let address = socket.local_addr().unwrap().as_socket().unwrap();
+    let _queued = std::net::TcpStream::connect(address).unwrap();
+    let export = |protocol| {
+        world.etg(&format!("export otlp --store store --to http://{address} --protocol {protocol} --name {protocol} --timeout 1h"))
+    };
+    let began = std::time::Instant::now();
+    for exporter in PROTOCOLS.map(export) {
+        crate::harness::wait_for("another attempt", || {
+            exporter.stderr().contains("trying again").then_some(())
+        });
+    }
+    assert!(began.elapsed().as_secs() < 100, "the kernel gives up after 127 s");
 }

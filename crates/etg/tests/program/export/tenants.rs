@@ -107,7 +107,7 @@ fn a_tenant_gets_its_traces_beside_hundreds_that_are_refused_throttled_or_hangin
             sent.add(&world, hundreds(round), 4_000);
             sent.export_for_prod(&world, &mut exporter, &receiver);
         }
-        world.await_warning("it fails for the tenants \"dev-");
+        world.await_warning(r#"it fails for the tenants \"dev-"#);
         world.await_warning(
             "others; have the backend accept the tenants, or leave those traces out",
         );

@@ -43,7 +43,7 @@ pub struct Charge {
 impl Pool {
     /// For a process that may use `memory_bytes`.
     pub fn within(memory_bytes: u64) -> Self {
-        Self { bytes: Budget::within(memory_bytes).requests_bytes(), used: Arc::default() }
+        Self { bytes: Budget::within(memory_bytes, 1).requests_bytes(), used: Arc::default() }
     }
 
     pub fn has_room(&self, priority: Priority) -> bool {
