@@ -79,6 +79,6 @@ impl Exporter<'_> {
         dispatcher.lost_pieces.drain(..).for_each(|it| progress.lose_pieces(it));
         self.delivery.rejections.take_over(&mut dispatcher.rejections);
         self.delivery.last_failure.clone_from(&dispatcher.last_failure);
-        self.is_caught_up = dispatcher.is_caught_up;
+        self.is_caught_up = dispatcher.is_caught_up();
     }
 }

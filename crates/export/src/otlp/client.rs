@@ -24,7 +24,7 @@ pub struct Client {
     pub pause: Pause,
     /// What has become of those attempts. If requests name their tenants, each has its pause there, and `pause` is unused.
     pub standings: Standings,
-    pub timeout: Duration,
+    pub stall_time: Duration,
     tenant_header: Option<HeaderName>,
 }
 
@@ -60,7 +60,7 @@ impl Client {
             transport,
             pause: Pause::default(),
             standings: Standings::default(),
-            timeout: target.timeout,
+            stall_time: STALL_TIME.min(target.timeout),
             tenant_header: target.tenant_header.clone(),
         })
     }
@@ -114,7 +114,7 @@ impl Client {
         if let (Outcome::Retry { after, .. }, false) = (&outcome, self.names_tenants()) {
             self.pause.extend(*after);
         }
-        let has_stalled = began.elapsed() >= STALL_TIME.min(self.timeout)
+        let has_stalled = began.elapsed() >= self.stall_time
             && matches!(outcome, Outcome::Retry { after: Duration::ZERO, .. } | Outcome::Failed(_));
         Attempt { outcome, has_stalled }
     }

@@ -338,7 +338,7 @@ impl Delivery {
                 Outcome::Refused(_) | Outcome::Unreachable(_) => true,
                 _ if attempt.has_stalled => {
                     let accepted_at = self.client.standings.of(tenant).accepted_at;
-                    accepted_at.is_none_or(|it| it.elapsed() > self.client.timeout)
+                    accepted_at.is_none_or(|it| it.elapsed() > self.client.stall_time)
                 }
                 Outcome::Retry { after, .. } => !after.is_zero(),
                 _ => false,

@@ -304,7 +304,7 @@ impl Exporter<'_> {
     async fn set_overtaken_aside(&self, request: &Request<'_>, attempt: &Option<Attempt>) -> bool {
         let groups = groups_if_overtaken(request, self.set_aside.is_busy());
         let is_set_aside = set_aside::fits(request)
-            && self.set_aside.has_room(request.tenant())
+            && self.set_aside.room().admits(request.tenant())
             && self.set_aside.add(std::slice::from_ref(request), groups).await.is_ok();
         if is_set_aside {
             let reason = attempt.as_ref().and_then(|it| it.outcome.failure()).unwrap_or_default();
@@ -328,7 +328,7 @@ impl Exporter<'_> {
         let later_spans = spans_read.saturating_sub(sent.spans_before + sent.spans);
         let is_apart = left.failed().next().is_some()
             && (tally.accepted > 0 || backlog.spans_after(sent.end) < later_spans);
-        let has_room = is_apart && self.set_aside.has_room(request.tenant());
+        let has_room = is_apart && self.set_aside.room().admits(request.tenant());
         let is_set_aside = has_room
             && left.failed().all(set_aside::fits)
             && self
@@ -544,7 +544,7 @@ impl Exporter<'_> {
         self.take_inventory();
         // Retention too can empty the backlog, while the backend is still down.
         let is_caught_up = self.is_caught_up
-            && (self.owed_spans() == 0 || self.progress.backlog.pinned().next().is_none());
+            && (self.progress.tenants.is_some() || self.progress.backlog.pinned().next().is_none());
         let Self { delivery, registration, progress, logged_loss, job, .. } = self;
         let Job { health, source, claim, .. } = job;
         let known = (progress.has_rejections, progress.has_losses);

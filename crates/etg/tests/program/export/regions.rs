@@ -68,3 +68,31 @@ fn two_stores_that_export_their_errors_to_each_other_both_get_whole_traces() {
         [&east_backend, &west_backend].map(sizes) == [[3, 3, 3, 2], [3, 3, 3, 2]]
     });
 }
+
+/// The trace lacks its caller's span, so both stores mark it.
+#[test]
+fn a_marked_trace_that_goes_to_another_region_and_back_has_each_span_once() {
+    let [(east, in_east, mut up), (west, in_west, _up)] = [(); 2].map(|()| {
+        let (world, sender) = (World::new(0), Sender::new());
+        let up = world.up_receiving(&sender, "--reach-time 500ms --hold 2s");
+        (world, sender, up)
+    });
+    let exchange = |from: &World, to: &Sender| {
+        from.etg(&format!("export otlp --store store --to http://{} --protocol http", to.address))
+    };
+    let backend = Receiver::start(|_, _| Answer::Accept);
+    let _exporters = [
+        exchange(&east, &in_west),
+        exchange(&west, &in_east),
+        otlp::export(&east, &backend, "grpc", ""),
+    ];
+    let sizes = || Vec::from_iter(backend.taken().values().map(Vec::len));
+    in_east.send_encoded(&request("shop", vec![failed(span(1, 2, 1, SpanKind::Internal))]));
+    up.runs_until("the trace in the west", || {
+        west.path("store/manifest").exists() && !crate::hold::cat(&west, "").0.is_empty()
+    });
+    // A further trace follows the echo.
+    in_west.send_encoded(&request("stock", vec![failed(span(2, 1, 0, SpanKind::Server))]));
+    up.runs_until("the further trace", || sizes().len() == 2);
+    assert!(sizes()[0] == 1, "the marked span has come back as a new one");
+}

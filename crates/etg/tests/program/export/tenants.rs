@@ -241,3 +241,66 @@ fn what_the_backend_refuses_fills_no_disk_and_is_sent_from_the_store_or_reported
         assert!(lost() > 0 && receiver.taken().contains_key(&trace_id(139)));
     }
 }
+
+/// Each round has a trace that is refused for good, so the tenant is always behind. Its copies soon have no more room.
+#[test]
+fn an_outage_of_the_whole_backend_costs_no_tenant_a_trace_that_it_would_take() {
+    let (world, is_away) = (World::new(1), Arc::new(AtomicBool::new(false)));
+    let Some(_disk) = Tmpfs::mount(world.path("store"), "40m") else {
+        return etg_harness::skip("this user may not mount a tmpfs");
+    };
+    let flag = is_away.clone();
+    let receiver = Receiver::start(move |_, spans| match flag.load(SeqCst) {
+        true => Answer::Unavailable,
+        false if spans.keys().any(|it| it.contains("bad0")) => Answer::Invalid,
+        false => Answer::Accept,
+    });
+    let (_up, mut sent) = (world.up_live(&format!("{IN_TIME} --retain 1s")), Sent::default());
+    let mut exporter = export(&world, &receiver, "http", BY_TENANT);
+    let mut bad = 0xbad0_0000..;
+    wait_for("a copy", || {
+        let trace = bad.next().unwrap();
+        send(&world, &[spans(["prod", "web"], trace..trace + 1, 1..2, ERROR)]);
+        sent.export_for_prod(&world, &mut exporter, &receiver);
+        world.path("store/exports/http/set-aside").exists().then_some(())
+    });
+    is_away.store(true, SeqCst);
+    for _ in 0..30 {
+        linger(1);
+        sent.add(&world, ["prod".into()], 400_000);
+    }
+    is_away.store(false, SeqCst);
+    exporter.runs_until("all good traces", || receiver.spans_taken() as u64 == sent.traces);
+}
+
+/// One request to the bucket in eight fails, and one in eight is slow. The exporter is killed while tenants are refused.
+#[test]
+fn every_tenant_gets_its_traces_from_a_slow_and_failing_bucket() {
+    use etg_harness::Fate;
+    let (mut world, requests) = (World::new(1), std::sync::atomic::AtomicU64::new(0));
+    let _bucket = crate::bucket::serve(&mut world, move |_, _| {
+        let luck = noise(requests.fetch_add(1, SeqCst), 0) % 16;
+        std::thread::sleep(std::time::Duration::from_millis(if luck < 2 { 300 } else { 20 }));
+        match luck {
+            2 => Fate::Refuse(503),
+            3 => Fate::Misreport(500),
+            _ => Fate::Pass,
+        }
+    });
+    let ((receiver, is_picky), mut sent) = (backend_for_prod(Answer::Throttle), Sent::default());
+    let _up = world.up_live(&format!("{IN_TIME} --retain 1s"));
+    let start = || export(&world, &receiver, "grpc", &format!("{BY_TENANT} --shares 2"));
+    let mut exporter = start();
+    exporter.runs_until("its checkpoint", || world.path("store/exports/grpc/share-2").exists());
+    wait_for("a copy", || {
+        sent.add(&world, hundreds(0).take(20), 16);
+        sent.export_for_prod(&world, &mut exporter, &receiver);
+        world.path("store/exports/grpc/set-aside").exists().then_some(())
+    });
+    drop(exporter);
+    let mut exporter = start();
+    sent.add(&world, hundreds(0).take(20), 16);
+    sent.export_for_prod(&world, &mut exporter, &receiver);
+    is_picky.store(false, SeqCst);
+    exporter.runs_until("all traces", || receiver.taken().len() as u64 == sent.traces);
+}

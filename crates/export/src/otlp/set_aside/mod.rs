@@ -141,6 +141,20 @@ impl Entry {
     }
 }
 
+/// What is left of the limit on the copies, at one moment.
+pub struct Room {
+    free_bytes: Option<u64>,
+    own_bytes: BTreeMap<Tenant, u64>,
+}
+
+impl Room {
+    /// Whether further spans of `tenant` may be set aside. One tenant takes no more than it leaves free, so the first cannot use up the
+    /// room of all that follow.
+    pub fn admits(&self, tenant: &Tenant) -> bool {
+        self.free_bytes.is_none_or(|it| it > self.own_bytes.get(tenant).copied().unwrap_or(0))
+    }
+}
+
 /// All that one share of an export has set aside.
 pub struct Queue {
     store: Store,
@@ -149,7 +163,6 @@ pub struct Queue {
     names_tenants: bool,
     /// The room for this share's copies. They have no limit in a store whose retention would wait for an unpinned stretch.
     limit_bytes: Cell<Option<u64>>,
-    has_failed_to_write: Cell<bool>,
     /// Takes the reports of rejections.
     log: CheckpointLog,
     entries: RefCell<Vec<Entry>>,
@@ -171,7 +184,6 @@ impl Queue {
             share: *share,
             names_tenants: router.selection.names_tenants,
             limit_bytes: Cell::default(),
-            has_failed_to_write: Cell::default(),
             log,
             entries: RefCell::new(expected.map(|it| Entry::found((it.0, 0))).collect()),
             sending: RefCell::default(),
@@ -194,21 +206,16 @@ impl Queue {
         self.limit_bytes.get().is_some()
     }
 
-    /// Whether further spans of `tenant` may be set aside. One tenant takes no more than it leaves free, so the first cannot use up the
-    /// room of all that follow.
-    pub fn has_room(&self, tenant: &Tenant) -> bool {
-        let (mut all_bytes, mut own_bytes) = (0, 0);
+    pub fn room(&self) -> Room {
+        let (mut free_bytes, mut own_bytes) = (self.limit_bytes.get(), BTreeMap::new());
         for Entry { bytes, owner, .. } in self.entries.borrow().iter() {
             let bytes = OBJECT_BYTES_MIN.max(*bytes);
-            all_bytes += bytes;
-            own_bytes += if matches!(owner, Owner::Tenant(it) if it == tenant) { bytes } else { 0 };
+            free_bytes = free_bytes.map(|it| it.saturating_sub(bytes));
+            if let Owner::Tenant(tenant) = owner {
+                *own_bytes.entry(tenant.clone()).or_default() += bytes;
+            }
         }
-        self.limit_bytes.get().is_none_or(|limit| all_bytes + own_bytes < limit)
-    }
-
-    /// Whether the store has refused the last object, as it does when its disk is full.
-    pub fn has_failed_to_write(&self) -> bool {
-        self.has_failed_to_write.get()
+        Room { free_bytes, own_bytes }
     }
 
     pub fn objects(&self) -> usize {
@@ -332,7 +339,6 @@ impl Queue {
                 break;
             }
         }
-        self.has_failed_to_write.set(written.is_err());
         for entry in entries {
             match written {
                 Ok(()) => self.put(entry),

@@ -119,7 +119,7 @@ pub struct Dispatcher<'a> {
     /// Where the reading of new traces has got to, how many spans it has found, and whether that was all that the store had.
     pub position: Position,
     pub spans_read: u64,
-    pub is_caught_up: bool,
+    has_read_all: bool,
     /// Whether the output has ended there.
     pub has_ended: bool,
     /// What the next checkpoint must record.
@@ -182,7 +182,7 @@ impl<'a> Dispatcher<'a> {
             is_resending: true,
             position,
             spans_read,
-            is_caught_up: false,
+            has_read_all: false,
             has_ended: false,
             rejections: Rejections::default(),
             losses: BacklogLosses::default(),
@@ -224,6 +224,14 @@ impl<'a> Dispatcher<'a> {
     fn owed_spans(&self) -> u64 {
         let own = self.lanes.values().flat_map(Lane::owed);
         own.chain(self.common.stretches()).chain(&self.common_claim).map(|it| it.spans).sum()
+    }
+
+    /// Whether it has sent all that the store had, but for the tenants that fail by themselves.
+    pub fn is_caught_up(&self) -> bool {
+        let is_behind = |it: &Lane| !it.trend.is_apart && it.owed().any(|it| !it.terms.is_unpinned);
+        self.has_read_all
+            && self.common.pinned().next().is_none()
+            && !self.lanes.values().any(is_behind)
     }
 
     pub fn owes_nothing(&self) -> bool {
@@ -304,8 +312,6 @@ impl<'a> Dispatcher<'a> {
             Event::Answered(_, _, None) | Event::LowWatermark(None) => {}
             Event::Read(reading) => {
                 self.conclude_reading(reading?);
-                // A copying that has failed is not repeated before the next review.
-                self.is_copying_due &= !self.set_aside.has_failed_to_write();
                 self.tick_due = Instant::now();
             }
             Event::LowWatermark(Some(window)) => self.expire(window),
@@ -328,7 +334,7 @@ impl<'a> Dispatcher<'a> {
         let last = batch.traces.last().filter(|it| !it.is_last);
         self.unfinished = last.map(|it| it.notes.tenant.clone());
         self.bytes_since_copying += batch.bytes;
-        (self.position, self.is_caught_up) = (batch.position, batch.caught_up_at.is_some());
+        (self.position, self.has_read_all) = (batch.position, batch.caught_up_at.is_some());
         batch.caught_up_at.inspect(|&time| self.job.health.set_caught_up(time));
         self.job.health.note_progress();
         self.has_ended = batch.is_last;

@@ -38,14 +38,16 @@ pub struct Claim {
     /// What is still to be read, or else how many of its spans were not found.
     rest: Result<Stretch, u64>,
     has_gaps: bool,
+    /// It could not be set aside.
+    is_uncopied: bool,
     /// The windows of which early pieces may be gone.
     lost_pieces: Option<(WindowId, WindowId)>,
 }
 
 impl Claim {
     fn new(tenant: Option<Tenant>, stretch: Stretch) -> Self {
-        let (traces, has_gaps, lost_pieces) = Default::default();
-        Self { tenant, stretch, traces, rest: Ok(stretch), has_gaps, lost_pieces }
+        let (traces, has_gaps, is_uncopied, lost_pieces) = Default::default();
+        Self { tenant, stretch, traces, rest: Ok(stretch), has_gaps, is_uncopied, lost_pieces }
     }
 }
 
@@ -92,8 +94,9 @@ impl Reading {
         Ok(Some(bytes))
     }
 
-    /// Sets what it has read aside. A claim for which that fails is as it was before.
-    async fn copy(&mut self, queue: &Queue) {
+    /// Sets what it has read aside. A claim for which that fails is as it was before, but is unpinned if it would fail again. A bucket
+    /// may just be unavailable, whereas a disk is full.
+    async fn copy(&mut self, queue: &Queue, is_in_bucket: bool) {
         let mut of_tenants = BTreeMap::<_, Vec<_>>::new();
         self.claims
             .iter_mut()
@@ -101,12 +104,16 @@ impl Reading {
         let write = async |claims: Vec<&mut Claim>| {
             let requests =
                 Vec::from_iter(claims.iter().filter_map(|it| Request::of(&it.traces, 0)));
-            let is_written =
-                requests.iter().all(set_aside::fits) && queue.add(&requests, 1).await.is_ok();
+            let fits = requests.iter().all(set_aside::fits);
+            let is_written = fits && queue.add(&requests, 1).await.is_ok();
             for claim in claims {
                 claim.traces.clear();
                 if !is_written {
-                    *claim = Claim::new(claim.tenant.take(), claim.stretch);
+                    claim.stretch.terms.is_unpinned = queue.is_limited() && !(fits && is_in_bucket);
+                    *claim = Claim {
+                        is_uncopied: true,
+                        ..Claim::new(claim.tenant.take(), claim.stretch)
+                    };
                 }
             }
         };
@@ -175,13 +182,12 @@ impl Dispatcher<'_> {
 
     /// Begins to set aside what the last review has chosen for that.
     pub(super) fn begin_copying(&mut self) {
-        let mut claims = Vec::new();
+        let (mut claims, room) = (Vec::new(), self.set_aside.room());
         for (tenant, lane) in &mut self.lanes {
             let Some(end) = lane.trend.copies_until else { continue };
             let is_wanted = |it: &Stretch| !it.terms.is_unpinned && it.start < end;
-            let has_room =
-                lane.backlog.stretches().iter().any(is_wanted) && self.set_aside.has_room(tenant);
-            let taken = lane.backlog.take(if has_room { usize::MAX } else { 0 }, is_wanted);
+            let taken =
+                lane.backlog.take(if room.admits(tenant) { usize::MAX } else { 0 }, is_wanted);
             lane.trend.copies_until.take_if(|_| taken.is_empty());
             claims.extend(taken.into_iter().map(|it| Claim::new(Some(tenant.clone()), it)));
         }
@@ -214,7 +220,7 @@ impl Dispatcher<'_> {
                 }
             }
             if is_copying {
-                reading.copy(queue).await;
+                reading.copy(queue, place.0.store.is_billed()).await;
             }
             for claim in &mut reading.claims {
                 let Stretch { start, terms, .. } = claim.stretch;
@@ -233,7 +239,7 @@ impl Dispatcher<'_> {
     pub(super) fn conclude_reading(&mut self, reading: Reading) {
         let Reading { number, is_copying, claims } = reading;
         self.is_reading[usize::from(is_copying)] = false;
-        for Claim { tenant, stretch, traces, rest, has_gaps, lost_pieces } in claims {
+        for Claim { tenant, stretch, traces, rest, has_gaps, is_uncopied, lost_pieces } in claims {
             self.losses.add_reread(&stretch, (rest.err().unwrap_or(0), has_gaps), &self.job.health);
             self.lost_pieces.extend(lost_pieces);
             let Some(tenant) = tenant else {
@@ -248,6 +254,7 @@ impl Dispatcher<'_> {
             rest.into_iter().for_each(|it| lane.backlog.merge(it));
             let has_moved = !rest.is_ok_and(|it| it.start == stretch.start);
             if is_copying {
+                lane.trend.copies_until.take_if(|_| is_uncopied);
                 lane.trend.note_gone(stretch.spans - rest.map_or(0, |it| it.spans));
                 continue;
             }

@@ -5,6 +5,9 @@
 //! the backend has since accepted a tenant that keeps up. Its backlog is then set aside as far as there is room for copies, and is
 //! unpinned beyond that.
 //!
+//! That must show anew at each review, as the next failure may be the whole backend's. Only a tenant that is *shut out*, having had nothing
+//! accepted for five minutes or ever, stays apart while the others are idle.
+//!
 //! After an outage of the whole backend, tenants recover one after another, and retention is overdue. So for each second of that, a
 //! tenant has one more second in which to begin catching up, up to five minutes.
 
@@ -45,7 +48,9 @@ pub struct Trend {
     /// The spans that have left it meanwhile without being accepted.
     gone_spans: u64,
     pub grace: Duration,
-    is_apart: bool,
+    /// As of the last review. The second says that it stays so while nothing is accepted.
+    pub is_apart: bool,
+    is_shut_out: bool,
     /// Its stretches before this place are to be set aside.
     pub copies_until: Option<Checkpoint>,
 }
@@ -65,12 +70,23 @@ impl Trend {
             return *self = Self::default();
         }
         let spans = owed_spans + self.gone_spans;
-        if is_outage && !self.is_apart {
+        if is_outage && !self.is_shut_out {
             (self.behind, self.grace) = (None, GRACE_MAX.min(self.grace + REVIEW_INTERVAL));
         }
         if self.behind.is_none_or(|it| spans < it.1) {
-            (self.behind, self.is_apart) = (Some((Instant::now(), spans)), false);
+            (self.behind, self.is_shut_out) = (Some((Instant::now(), spans)), false);
         }
+    }
+
+    /// Decides whether it is apart, given the last acceptance of a tenant that keeps up, and its own.
+    fn judge(&mut self, kept_up_at: Option<Instant>, accepted_at: Option<Instant>) {
+        let is_passed =
+            |(since, _): (Instant, _)| kept_up_at > Some(since + REVIEW_INTERVAL / 2 + self.grace);
+        let is_apart = self.behind.is_some_and(is_passed)
+            && kept_up_at.is_some_and(|it| it.elapsed() < REVIEW_INTERVAL);
+        let is_long_refused = accepted_at.is_none_or(|it| it.elapsed() > GRACE_MAX);
+        self.is_shut_out = is_long_refused && (is_apart || self.is_shut_out);
+        self.is_apart = is_apart || self.is_shut_out;
     }
 }
 
@@ -107,23 +123,14 @@ impl Dispatcher<'_> {
             (self.copied_at, self.bytes_since_copying, self.is_copying_due) =
                 (Instant::now(), 0, true);
         }
+        let room = self.set_aside.room();
         for (tenant, Lane { trend, backlog, .. }) in &mut self.lanes {
-            trend.is_apart |= trend.behind.is_some_and(|(since, _)| {
-                since.elapsed() >= REVIEW_INTERVAL + trend.grace && self.kept_up_at > Some(since)
-            });
-            if !trend.is_apart {
-                continue;
+            trend.judge(self.kept_up_at, self.standings.of(tenant).accepted_at);
+            if trend.is_apart && !room.admits(tenant) {
+                backlog.unpin_before(self.position.checkpoint);
+            } else if trend.is_apart && is_copying_due {
+                trend.copies_until = Some(self.position.checkpoint);
             }
-            // What the last copying was to take and has left could not be written.
-            let end = match self.set_aside.has_room(tenant) {
-                true => trend.copies_until.filter(|_| self.set_aside.has_failed_to_write()),
-                false => Some(self.position.checkpoint),
-            };
-            if let Some(end) = end.filter(|_| self.set_aside.is_limited()) {
-                backlog.unpin_before(end);
-            }
-            trend.copies_until =
-                trend.copies_until.max(is_copying_due.then_some(self.position.checkpoint));
         }
         if self
             .lanes
@@ -243,5 +250,52 @@ impl Dispatcher<'_> {
         health.set_trouble(
             answer.map(|it| format!("the backend accepts no tenant, and answers {}", it.2)),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ago(seconds: u64) -> Option<Instant> {
+        Instant::now().checked_sub(Duration::from_secs(seconds))
+    }
+
+    fn behind_for(seconds: u64) -> Trend {
+        Trend { behind: ago(seconds).zip(Some(100)), ..Trend::default() }
+    }
+
+    #[test]
+    fn a_tenant_that_was_accepted_lately_is_apart_only_while_another_is_accepted() {
+        let mut trend = behind_for(20);
+        trend.judge(ago(1), ago(1));
+        assert!(trend.is_apart);
+        trend.judge(ago(6), ago(6));
+        assert!(!trend.is_apart, "the whole backend may be away");
+    }
+
+    #[test]
+    fn one_that_was_never_accepted_stays_apart_while_the_others_are_idle() {
+        let mut trend = behind_for(20);
+        trend.judge(None, None);
+        assert!(!trend.is_apart);
+        trend.judge(ago(1), None);
+        trend.follow(200, true, true);
+        trend.judge(None, None);
+        assert!(trend.is_apart);
+    }
+
+    #[test]
+    fn after_an_outage_a_tenant_has_as_long_to_begin_catching_up() {
+        let mut trend = Trend::default();
+        (0..12).for_each(|_| trend.follow(100, true, true));
+        for (seconds, is_apart) in [(50, false), (70, true)] {
+            trend.behind = behind_for(seconds).behind;
+            trend.judge(ago(0), ago(90));
+            assert_eq!(trend.is_apart, is_apart);
+        }
+        trend.follow(99, true, false);
+        trend.judge(ago(0), ago(0));
+        assert!(!trend.is_apart);
     }
 }
