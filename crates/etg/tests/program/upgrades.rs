@@ -141,6 +141,19 @@ fn an_older_process_that_has_just_died_holds_the_version_until_it_has_been_unhea
     }
 }
 
+#[test]
+fn a_machine_restarts_its_nodes_while_its_assembler_waits_for_the_version() {
+    let world = unpack(14, "lines");
+    let mut up = world.up_live("--reach 10 --advertise 127.0.0.2 --no-tls");
+    let first = world.collectors()[0].pid;
+    world.collectors()[0].signal(Signal::KILL);
+    up.runs_until("another collector", || world.collectors()[0].pid != first);
+    assert_eq!(version_of(&world), 14);
+    // Its announcement shows that the old cluster's ports refuse because those nodes are gone.
+    up.runs_until("the upgrade", || world.etg("upgrade --store store").exits().success());
+    world.await_traces(&mut up, 30);
+}
+
 /// The ID of a store is in the checkpoints of its readers.
 #[test]
 fn running_nodes_get_a_key_with_the_upgrade_that_does_not_follow_from_the_stores_id() {
