@@ -217,6 +217,23 @@ fn every_part_is_rebuilt_as_it_was_or_is_refused_if_a_rule_has_changed() {
     }
 }
 
+/// Their pages of records are left, as after any damage to single objects.
+#[test]
+fn every_part_of_the_last_two_releases_is_rebuilt_although_rules_have_changed() {
+    let stores = STORES.iter().filter(|it| it.0 >= 14 && !["sharded", "tenants"].contains(&it.1));
+    for &(version, name, first) in stores {
+        let world = unpack(version, name);
+        let pages = Vec::from_iter(world.stored("page").into_iter().map(|it| (fs::read(&it), it)));
+        let is_repaired = is_repaired(&world, || {
+            lose_parts(&world, first);
+            pages
+                .iter()
+                .for_each(|(bytes, path)| fs::write(path, bytes.as_ref().unwrap()).unwrap());
+        });
+        assert!(is_repaired, "{version}/{name}");
+    }
+}
+
 /// The first of these parts has saved rows, and its digest covers them. The second has none, though a repair saves some.
 #[test]
 fn parts_of_a_short_log_with_a_policy_are_rebuilt_or_refused_whichever_rows_they_had_saved() {
