@@ -202,14 +202,16 @@ def main() -> int:
         else:
             cluster.replace(new, arguments.roles)
         cluster.supervise(20)
+        # From version 14 or earlier, only the command raises the version. From a later one, it has nothing left to do.
         finalised = cluster.run(new, "upgrade")
+        is_raised = any(it in finalised.stdout for it in ["already", *(f"had version {it}," for it in range(10, 15))])
         print(finalised.stdout + finalised.stderr, end="")
         cluster.supervise(10)
         traffic.stop.set()
         traffic.join()
         print(f"attempts that were refused: {len(balancer.refusals)}")
         is_intake_kept = arguments.all or not balancer.refusals
-        return 0 if judge(cluster, new, traffic.traces) and is_intake_kept and "already" in finalised.stdout else 1
+        return 0 if judge(cluster, new, traffic.traces) and is_intake_kept and is_raised else 1
     finally:
         for _, process in cluster.nodes.values():
             process.kill()

@@ -573,7 +573,11 @@ func scenarios() (all []Scenario) {
 		add("upgrade-in-order", "the receivers, the readers, the collectors and the assemblers get the new release in that order", 150,
 			swap(rollOutInOrder), append(everything, bucket)...)
 		add("upgrade-mixed-chaos", "one node of each role has the new release while every role fails, and then the upgrade is finished", 200,
-			inTurn(0, swap(inTurn(0, mixReleases(90), killOldNodes))), append(everything, failover, bucket)...)
+			inTurn(0, swap(withoutOutput(inTurn(0, mixReleases(90), killOldNodes)))), append(everything, failover, bucket)...)
+		add("upgrade-readers-first", "the same, but the readers are replaced first, so that only nodes hold the version back", 200,
+			inTurn(0, swap(withoutOutput(inTurn(0, (*World).replaceReaders, mixReleases(90), killOldNodes)))), append(everything, failover, bucket)...)
+		add("upgrade-rolled-back", "all but one collector and one assembler get the new release, and then the previous one again", 200,
+			rollOutAndBack, append(everything, bucket)...)
 	}
 	if old := os.Getenv("OLD_ETG"); old != "" {
 		upgrades := func(s *Setup) { s.Release, s.Forwards = old, true }

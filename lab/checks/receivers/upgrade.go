@@ -21,6 +21,8 @@ func (w *World) release() string {
 func (w *World) releaseOf(n *Node) string {
 	if n.isUpgraded.Load() {
 		return w.program
+	} else if w.isSwapping.Load() {
+		return w.Release
 	}
 	return w.release()
 }
@@ -58,8 +60,11 @@ func (v *verdict) judgeNewReaders() {
 }
 
 // replaceReaders gives commands, exporters and the page the new release.
-func (w *World) replaceReaders() {
-	if w.isUpgraded.Swap(true) {
+func (w *World) replaceReaders() { w.giveReaders(true) }
+
+// giveReaders gives them the new release, or the previous one.
+func (w *World) giveReaders(isNew bool) {
+	if w.isUpgraded.Swap(isNew) == isNew {
 		return
 	}
 	for i := range w.backend.exporters {
@@ -68,37 +73,84 @@ func (w *World) replaceReaders() {
 	w.page.signal(syscall.SIGKILL)
 }
 
-// swap records the time in which both releases run. Traces may wait meanwhile, but no request may be refused for that.
+// swap records the time in which both releases run. Like a drain, that excuses nothing.
 func swap(replace func(*World)) func(*World) {
 	return func(w *World) {
 		w.oldManifest.Store(w.manifest())
-		w.during(Fault{How: swapping, Effect: Stop}, nil, func() { replace(w); finishUpgrade(w) })
+		w.isSwapping.Store(true)
+		w.during(Fault{How: swapping, Effect: Drain}, nil, func() { replace(w); finishUpgrade(w) })
+		w.isSwapping.Store(false)
+	}
+}
+
+// withoutOutput records a time in which the previous release may lack a collector or an assembler. It ends as the last old process is replaced.
+func withoutOutput(replace func(*World)) func(*World) {
+	return func(w *World) {
+		w.during(Fault{How: "neither release has all roles", Effect: Stop}, nil, func() { replace(w); w.replaceReaders() })
 	}
 }
 
 const swapping = "swap of releases"
 
-// rollOut drains the nodes in any order, and starts the new release in their place.
+// replaceInTurn drains the nodes, and starts the new release in their place. Traces may wait once the last old worker of a role goes.
+func (w *World) replaceInTurn(nodes []*Node, afterEach func(*Node)) {
+	replace := func(n *Node) {
+		n.isUpgraded.Store(true)
+		w.restart(n)
+		rest(w.Lag)
+		afterEach(n)
+	}
+	for at, n := range nodes {
+		if n.Role != "receiver" && !slices.ContainsFunc(nodes[at+1:], func(it *Node) bool { return it.Role == n.Role }) {
+			withoutOutput(func(*World) {
+				for _, n := range nodes[at:] {
+					replace(n)
+				}
+			})(w)
+			return
+		}
+		replace(n)
+	}
+}
+
+// rollOut replaces the nodes in any order.
 func rollOut(w *World) {
-	for left := w.all(""); len(left) > 0; rest(w.Lag) {
+	var order []*Node
+	for left := w.all(""); len(left) > 0; {
 		at := w.dice(len(left))
-		left[at].isUpgraded.Store(true)
-		w.restart(left[at])
+		order = append(order, left[at])
 		left = slices.Delete(left, at, at+1)
 	}
+	w.replaceInTurn(order, func(*Node) {})
 }
 
 // rollOutInOrder follows the manual: the receivers, then the readers, and then the collectors and the assemblers.
 func rollOutInOrder(w *World) {
-	for _, role := range []string{"receiver", "collector", "assembler"} {
-		for _, n := range w.all(role) {
-			n.isUpgraded.Store(true)
-			w.restart(n)
-			rest(w.Lag)
-		}
-		if role == "receiver" {
+	receivers := w.all("receiver")
+	w.replaceInTurn(slices.Concat(receivers, w.all("collector"), w.all("assembler")), func(n *Node) {
+		if n == receivers[len(receivers)-1] {
 			w.replaceReaders()
 		}
+	})
+}
+
+// rollOutAndBack replaces all but one collector and one assembler, and then goes back to the previous release.
+func rollOutAndBack(w *World) {
+	before := *w.manifest()
+	w.isSwapping.Store(true)
+	w.during(Fault{How: swapping, Effect: Drain}, nil, func() {
+		for _, isNew := range []bool{true, false} {
+			w.giveReaders(isNew)
+			for _, n := range slices.Concat(w.all("receiver"), w.all("collector")[1:], w.all("assembler")[1:]) {
+				n.isUpgraded.Store(isNew)
+				w.restart(n)
+				rest(w.Lag)
+			}
+			rest(15)
+		}
+	})
+	if *w.manifest() != before {
+		w.incident("R94", "the version has risen although the previous release still had all roles", "")
 	}
 }
 

@@ -63,6 +63,7 @@ type World struct {
 	page        reader
 	otherPage   reader
 	isUpgraded  atomic.Bool
+	isSwapping  atomic.Bool            // each node has its own release
 	oldManifest atomic.Pointer[string] // as it was when an upgrade began
 	traffic     *generator
 	instances   []*instance
