@@ -91,6 +91,7 @@ was doing other work too. Every answer was right.
 - [A receiver's fault is an outage](receiver-outages.md): reports in the log, a clock that stands still, and when traces are marked.
 - [Giving something up](giving-up.md): one command for lost segments, parts and windows, and why a part records its gaps.
 - [A full disk](full-disk.md): a reserve, and the order in which writers give way.
+- [Following forwarders](forwarders.md): only its own return ends the wait for a silent Collector, and a queue shows by the trend of its age.
 - [One sender must not harm the others](harmful-requests.md): a limit on expansion, a mark for one trace only, and rate limits for the log.
 - [Memory budgets](memory-budgets.md): one heap for all threads, and freed memory is returned near the budget.
 - [A slow bucket](slow-bucket.md): the waits came from requests that were made one after another, in every step.

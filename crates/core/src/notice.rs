@@ -159,7 +159,7 @@ pub enum SenderFact {
         /// Whether not even the other end's kernel had answered until then.
         was_cut_off: bool,
     },
-    /// The receiver has asked a forwarder to reconnect, or is closing its connection.
+    /// The receiver has asked a forwarder to reconnect or is closing its connection, or that has broken.
     Dismissed(SenderAddress, ConnectionId),
     /// A forwarder has given an upload up after so many milliseconds, and will try it again.
     CutShort(SenderAddress, u32),

@@ -210,7 +210,7 @@ impl Planner {
             self.unplanned.spans += spans;
             self.unplanned.error_bytes += entry.indexed.errors.bytes();
             self.deliveries.add(&entry);
-            if self.steady_senders.add(&entry, &mut self.cuts, bounds.1) {
+            if self.steady_senders.add(&entry, &mut self.cuts, &self.deliveries, bounds.1) {
                 self.cuts.derive_outages(self.setup.settings.senders, bounds.1);
             }
             self.trigger_ratio.add(&entry.indexed);

@@ -141,7 +141,13 @@ impl SteadySenders {
     }
 
     /// Takes in a block that was just indexed, and records its faults in `cuts`. Returns whether the outages must be derived anew.
-    pub fn add(&mut self, block: &BlockEntry, cuts: &mut Cuts, reach_millis: u64) -> bool {
+    pub fn add(
+        &mut self,
+        block: &BlockEntry,
+        cuts: &mut Cuts,
+        deliveries: &SenderEvidence,
+        reach_millis: u64,
+    ) -> bool {
         let entered = &block.entered;
         let late = Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, block)));
         self.remember(block);
@@ -151,7 +157,9 @@ impl SteadySenders {
             match fact {
                 SenderFact::Silent { millis, .. } | SenderFact::ForwarderSilent { millis, .. } => {
                     let since = silent_since(&cuts.real_clock.real_time, entered, millis);
-                    if let Some(sender) = self.silent_sender(fact, since, block, faults) {
+                    if let Some(sender) =
+                        self.silent_sender(fact, since, block, (faults, deliveries))
+                    {
                         faults.record_silence(sender);
                         has_changed = true;
                     }
@@ -241,7 +249,7 @@ impl SteadySenders {
         fact: SenderFact,
         since: LogicalTime,
         block: &BlockEntry,
-        faults: &Faults,
+        (faults, deliveries): (&Faults, &SenderEvidence),
     ) -> Option<SilentSender> {
         let (slot, noticed_at) = (Some(block.indexed.block.stream), block.entered.end);
         let (sender, millis, address) = match fact {
@@ -262,12 +270,19 @@ impl SteadySenders {
             }
             _ => return None,
         };
-        // A receiver that has failed tells only afterwards of the connections that its senders have long left.
+        // A receiver that has failed goes on telling of the connections that its senders have long left.
         let has_left = faults.failures_of_senders()(&sender).is_some_and(|(failed_at, _)| {
             let moved_from = failed_at.plus(LOSS_MILLIS_MIN);
             match address {
                 Some(address) => self.forwarders.noted_at(address) > Some(moved_from),
-                None => u64::from(millis) > LOSS_MILLIS_MIN,
+                None => {
+                    u64::from(millis) > LOSS_MILLIS_MIN
+                        || deliveries.has_left(
+                            ResourceId(sender.resource),
+                            block.indexed.block.stream,
+                            failed_at,
+                        )
+                }
             }
         });
         (self.was_steady_until(fact, since) && !has_left).then_some(sender)
@@ -293,6 +308,7 @@ impl SteadySenders {
                 (now, &unheard_slots),
                 &mut cuts.faults,
                 deliveries,
+                cuts.outages.patience_millis(),
             )
     }
 
@@ -434,7 +450,7 @@ mod tests {
                 senders = std::mem::take(&mut successor);
             }
             successor.replay(&block);
-            senders.add(&block, &mut cuts, REACH_MILLIS);
+            senders.add(&block, &mut cuts, &SenderEvidence::default(), REACH_MILLIS);
         }
         let outages = SenderModel::default().outages(&cuts.faults, REACH_MILLIS);
         let entered = LogicalTime(100_000);
@@ -462,7 +478,12 @@ mod tests {
             let late =
                 Notice::Sender(SenderFact::Late { sender, age_millis: 30_000, gap_millis: 500 });
             for notice in [steady].into_iter().chain(deliveries).chain([(130, 1, late)]) {
-                senders.add(&block_with(notice), &mut cuts, REACH_MILLIS);
+                senders.add(
+                    &block_with(notice),
+                    &mut cuts,
+                    &SenderEvidence::default(),
+                    REACH_MILLIS,
+                );
             }
             assert_eq!(senders.late_millis(LogicalTime(130_000)).is_some(), is_late);
         }
@@ -514,10 +535,20 @@ mod tests {
         let mut cuts = Cuts::resume(None, std::time::Instant::now());
         let (connection, resource) = (ConnectionId(1), ResourceId(1));
         let steady = Notice::Sender(SenderFact::Steady(SenderId::Connection(connection), 0));
-        senders.add(&block_with((90, 0, steady)), &mut cuts, REACH_MILLIS);
+        senders.add(
+            &block_with((90, 0, steady)),
+            &mut cuts,
+            &SenderEvidence::default(),
+            REACH_MILLIS,
+        );
         cuts.real_clock.real_time.add_pause(LogicalTime(105_500), 20_000);
         let silent = Notice::Sender(SenderFact::Silent { connection, resource, millis: 25_000 });
-        senders.add(&block_with((106, 0, silent)), &mut cuts, REACH_MILLIS);
+        senders.add(
+            &block_with((106, 0, silent)),
+            &mut cuts,
+            &SenderEvidence::default(),
+            REACH_MILLIS,
+        );
         assert_eq!(cuts.faults.silent_millis(LogicalTime(110_000)), Some(10_300));
     }
 
@@ -559,7 +590,7 @@ mod tests {
             notices.extend((second <= last_second && second % 2 == 0).then_some(collector(7)));
             notices.extend(later.iter().filter(|it| it.0 == second).map(|it| it.1));
             deliveries.add(&block);
-            senders.add(&block, &mut cuts, REACH_MILLIS);
+            senders.add(&block, &mut cuts, &deliveries, REACH_MILLIS);
             cuts.indexed_until.logical = block.entered.end;
             senders.record_overdue(&mut cuts, &deliveries);
             let outages = SenderModel::default().outages(&cuts.faults, REACH_MILLIS);

@@ -39,6 +39,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::allocator::{resident_bytes, return_freed_pages};
 use crate::evidence::Trail;
+use crate::farewell::Farewell;
 use crate::limits::Spare;
 use crate::ping::Ping;
 use crate::sender_queues::Pace;
@@ -116,6 +117,7 @@ pub struct Connection {
     pub pace: Pace,
     pub meter: Meter,
     pub ping: Ping,
+    pub farewell: Farewell,
     /// Since when the bytes that were last read from it may have lain [unread](crate::unread).
     pub unread_since: Mutex<Option<Instant>>,
 }
@@ -448,6 +450,14 @@ impl Connection {
         self.is_given_up() || self.trail.is_dismissed() || self.ping.has_closed()
     }
 
+    /// Whether it is a Collector's and has [broken](crate::farewell), if it ends now.
+    pub fn has_broken(&self) -> bool {
+        const AGE_MIN: Duration = Duration::from_millis(etg_core::SenderFact::STEADY_MILLIS_MIN);
+        self.farewell.is_missing()
+            && self.admitted_at.elapsed() >= AGE_MIN
+            && !self.ping.was_just_sent()
+    }
+
     pub fn new() -> Self {
         let activity = Activity {
             last_active: Instant::now(),
@@ -476,6 +486,7 @@ impl Connection {
             pace,
             meter: Meter::default(),
             ping: Ping::default(),
+            farewell: Farewell::default(),
             unread_since,
             admitted_at: Instant::now(),
         }

@@ -35,6 +35,7 @@ mod closed_connections;
 mod connections;
 mod decompress;
 mod evidence;
+mod farewell;
 mod forwarders;
 #[cfg(test)]
 mod fuzz;

@@ -86,7 +86,11 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     fn poll_stream(&mut self, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         ready!(self.pause.poll_over(context, &self.connections, &self.connection));
         let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer)).inspect_err(|it| {
+            if it.kind() == io::ErrorKind::ConnectionReset {
+                self.connection.farewell.on_reset();
+            }
+        })?;
         self.read_bytes = self.read_bytes.saturating_add(buffer.filled().len() - before);
         let may_go_on = self.connections.may_go_on(&self.connection, self.read_bytes);
         Poll::Ready(if may_go_on { Ok(()) } else { Err(io::ErrorKind::OutOfMemory.into()) })

@@ -16,7 +16,7 @@
 //! # Invariants
 //!
 //! 1. **A further fault never shortens a wait, removes a mark or frees the log sooner**, but for the table's last row.
-//! 2. **A receiver's failure explains only the silences at its own slot that begin during it**, and only while that receiver is away.
+//! 2. **A receiver's failure explains only the silences at its own slot that begin during it**, and only until its senders have retried.
 //!    Such a silence adds nothing to the failure's wait. That of a [`Forwarder`] is explained only if it ends with the first retry.
 //! 3. **Only a forwarder's own evidence ends its silence.** Another may forward the same resources.
 //!
@@ -73,8 +73,14 @@ impl Failures {
     /// Whether its receiver's failure explains the whole silence of a `sender` that is heard at this `time`.
     fn explain(&self, sender: &SilentSender, time: LogicalTime) -> bool {
         self.of(sender).is_some_and(|(start, it)| {
-            it.back.is_none_or(|back| time <= back.plus(LOST_PROBE_MILLIS_MAX))
-                && (sender.forwarder.is_none() || time <= start.plus(FIRST_RETRY_MILLIS))
+            if sender.forwarder.is_none() {
+                return it.retried_by(*start).is_none_or(|retried| time <= retried);
+            }
+            // TCP's next retransmission can be as far off as the failure was long.
+            let answers_by =
+                |back: LogicalTime| back.plus(back.since(*start) + LOST_PROBE_MILLIS_MAX);
+            time <= start.plus(FIRST_RETRY_MILLIS)
+                && it.back.is_none_or(|it| time <= answers_by(it))
         })
     }
 
@@ -273,6 +279,20 @@ impl Faults {
             }
         }
         was_listed
+    }
+
+    /// Gives the silent forwarders whose receivers are back within the lease the time to connect again. Returns whether that is news.
+    pub fn record_returns_to_forwarders(&mut self) -> bool {
+        let (failures, mut has_changed) = (Failures::among(&self.recent), false);
+        for (during, silence) in self.silences() {
+            let forwarders = silence.senders.iter().filter(|it| it.forwarder.is_some());
+            let own = forwarders.filter_map(|it| failures.of(it));
+            let timely = own.filter(|it| it.1.back <= Some(during.start.plus(LEASE_MILLIS)));
+            let retried_by = timely.filter_map(|(start, it)| it.retried_by(*start)).max();
+            has_changed |= retried_by > silence.reconnects_by;
+            silence.reconnects_by = silence.reconnects_by.max(retried_by);
+        }
+        has_changed
     }
 
     /// Records that the silent senders have moved whose resource `has_come` within `entered`, unless they are forwarders. Returns whether

@@ -428,6 +428,11 @@ impl Faults {
         self.earlier.add_sdk_silence(since, millis);
     }
 
+    /// Records that a sender may have been cut off `since` this time, and may then retry for so many `millis`. Only the log is kept for that.
+    pub fn record_doubt(&mut self, since: LogicalTime, millis: u64) {
+        self.earlier.keep_log(since..since.plus(millis));
+    }
+
     /// Records that some sender had been held up for so many `millis` within `entered`, and that no trace waits for it.
     pub fn record_unawaited(&mut self, entered: Range<LogicalTime>, millis: u64) {
         self.earlier.add_unawaited(entered, millis);

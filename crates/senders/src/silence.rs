@@ -23,7 +23,7 @@ pub struct Silence {
     pub millis: u64,
     /// Its senders have missed their retries, so no failure explains it.
     pub is_overdue: bool,
-    /// A connection was closed within the lease, and its sender may not connect again before this time.
+    /// A connection was closed or a receiver was back within the lease, and a forwarder may not connect again before this time.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reconnects_by: Option<LogicalTime>,
     /// The earliest [`Forwarder::owes_since`] of its senders.
@@ -75,7 +75,7 @@ pub enum Absence {
     Silent,
     /// Its host is within reach, and has given a connection or an upload up.
     Interrupted,
-    /// A receiver has asked it to reconnect. It may just have had nothing to send.
+    /// A receiver has asked it to reconnect, or its connection has broken. It may just have had nothing to send.
     Dismissed,
 }
 

@@ -209,6 +209,23 @@ fn a_trace_waits_for_a_silent_gateway_whatever_else_is_heard() {
     assert_eq!(output(&world), [(0, 2, true)]);
 }
 
+/// A proxy of requests keeps its own connection alive, and forwards nothing while the gateway is paused.
+#[test]
+fn a_trace_is_whole_or_marked_if_its_gateway_is_paused_behind_a_proxy() {
+    let world = World::new(0);
+    let (_up, receiver) = start_one(&world, "");
+    let [mut proxy, mut other] = [(); 2].map(|()| working_connection(&receiver));
+    for batch in 1..=12 {
+        acknowledged(&mut proxy, &forwarded(batch));
+        linger(1);
+    }
+    acknowledged(&mut other, &from("front", 0, 2));
+    linger(20);
+    acknowledged(&mut proxy, &forwarded(0));
+    world.await_status("the trace", |it| it["counts"]["traces"] == 1);
+    assert!(output(&world) != [(0, 1, false)], "the trace is partial and has no mark");
+}
+
 #[test]
 fn a_gateways_request_that_is_too_large_marks_the_traces_of_its_time() {
     let world = World::new(0);

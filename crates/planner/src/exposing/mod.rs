@@ -11,7 +11,7 @@ mod rules;
 
 use etg_core::{BlockEntry, Exposures, Plan, ResourceId, Settings};
 use etg_senders::Faults;
-use etg_stream::LogicalTime;
+use etg_stream::{LogicalTime, StreamId};
 
 use self::deliveries::Deliveries;
 pub use self::deliveries::MOVED_WITHIN_MILLIS;
@@ -41,6 +41,13 @@ impl SenderEvidence {
     /// Whether `resource` is known to have come to some receiver `after` this time.
     pub fn has_come(&self, resource: ResourceId, after: LogicalTime) -> bool {
         self.deliveries.earliest(resource, after, |_, came| after < came.end).is_some()
+    }
+
+    /// Whether `resource` is known to have come to another receiver than that of `slot`, `after` this time.
+    pub fn has_left(&self, resource: ResourceId, slot: StreamId, after: LogicalTime) -> bool {
+        self.deliveries
+            .earliest(resource, after, |at, came| at != slot && after < came.end)
+            .is_some()
     }
 
     /// Whether some resource may have come `after` this time although that is not known.

@@ -95,9 +95,15 @@ impl Step<'_> {
             for &notice in &indexed.notices {
                 if let Notice::Failed { connection, resource, millis, is_broken } = notice {
                     let route = Route::of_connection(connection);
+                    let since = entered.start.minus(millis.into());
+                    if !open.contains_key(&route)
+                        && self.was_left(resource, indexed.block.stream, since)
+                    {
+                        continue;
+                    }
                     let place = *open.entry(route).or_insert_with(|| {
                         let end = rounded(entered.end.plus(self.hold_millis));
-                        let during = entered.start.minus(millis.into())..end;
+                        let during = since..end;
                         all.push(Exposure {
                             route,
                             during,
@@ -256,6 +262,16 @@ impl Step<'_> {
             let is_within =
                 !it.is_slot_taken && it.back.is_none_or(|back| since < back) && start <= since;
             it.slot == slot && (is_within || start.0.abs_diff(since.0) <= LAST_WRITE_MILLIS)
+        })
+    }
+
+    /// Whether a connection to `slot` has been failing `since` a failure that is over, and its `resource` has long gone elsewhere. The
+    /// exposures of that failure have covered its sender, and a new one would hold the traces of whoever takes over its ID.
+    fn was_left(&self, resource: ResourceId, slot: StreamId, since: LogicalTime) -> bool {
+        self.lost_with(slot, since).is_some_and(|lost| {
+            lost.back.is_some()
+                && lost.stuck.start.plus(FIRST_RETRY_MILLIS) <= self.time.start
+                && self.deliveries.heard_at(resource, lost, |it| lost.is_elsewhere(it)).is_some()
         })
     }
 

@@ -1,6 +1,6 @@
-//! Tells when a missing forwarder is back, if not on the connection that it had.
+//! Tells when a missing forwarder is back.
 //!
-//! A Collector on HTTP/2 has one connection to each receiver. So it is back only on a **new** one, and each new connection stands for one
+//! A Collector on HTTP/2 has one connection to each receiver. So it is back only on that or a **new** one, and each new connection stands for one
 //! forwarder at most. Any other forwarder has a pool of connections, and is known by its address. Since an address may be shared, it takes
 //! more evidence the more certain the fault is.
 //!
@@ -18,7 +18,7 @@
 //! ends nothing. At 160 s a new connection brings spans that are 60 s old, so the first is back.
 
 use etg_core::{ConnectionId, ResourceId, SenderAddress, SenderFact};
-use etg_senders::{Absence, Faults, Forwarder, SilentSender};
+use etg_senders::{Absence, Faults, Forwarder, LOST_PROBE_MILLIS_MAX, SilentSender};
 use etg_stream::LogicalTime;
 
 use super::ledger::{Ledger, LinkId, Notes, SKEW_MILLIS};
@@ -49,6 +49,8 @@ pub struct Search {
     pub may_spread: bool,
     /// No connection counts that was opened earlier.
     pub opened_from: LogicalTime,
+    /// From this time on, a receiver's later fault has made the requests of other forwarders wait too.
+    pub others_wait_from: Option<LogicalTime>,
 }
 
 impl Search {
@@ -74,6 +76,11 @@ impl Search {
         let new = recent.filter_map(|&(_, id)| Some((id, ledger.links.get(&id)?)));
         let free = new.filter(|&(id, it)| !it.is_claimed && is_candidate(ledger, id, it));
         let id = free.min_by_key(|(_, it)| !self.is_like(it))?.0;
+        let (old, time) =
+            ((self.address(), ConnectionId(self.sender.connection)), ledger.links[&id].noted_at);
+        if old != id && self.forwarder.has_one_connection {
+            ledger.links.entry(old).and_modify(|it| it.end(time));
+        }
         let notes = ledger.links.get_mut(&id)?;
         notes.is_claimed = true;
         Some(notes)
@@ -90,8 +97,15 @@ impl Search {
             let is_heard = missed_at < all.noted_at
                 || self.demand == Demand::Prompt
                     && ledger.open_links(address).any(|it| has_opened(it.1));
-            let has_waited = self.has_waited(all, SenderFact::LATE_MILLIS_MIN as u64);
+            let has_waited = self.has_waited(all, SenderFact::LATE_MILLIS_MIN as u64)
+                && self.others_wait_from.is_none_or(|it| all.oldest_end() < it);
             return (is_heard && (is_enough || has_waited)).then_some(all.noted_at);
+        }
+        let old = ledger.links.get(&(address, ConnectionId(self.sender.connection)));
+        if let Some(it) =
+            old.filter(|it| it.opened_at < Some(self.opened_from) && missed_at < it.noted_at)
+        {
+            return Some(it.noted_at);
         }
         let is_own = |_: &Ledger, id: LinkId, it: &Notes| {
             id.0 == address && it.is_sole() && (is_enough || self.has_waited(it, HELD_MILLIS_MIN))
@@ -152,6 +166,7 @@ pub fn record(
     deliveries: &SenderEvidence,
 ) -> bool {
     let failure_of = faults.failures_of_senders();
+    let fault_starts = Vec::from_iter(faults.failures().map(|it| it.0));
     let search = |&sender: &SilentSender| {
         let forwarder = sender.forwarder?;
         let (demand, skew_millis) = match forwarder.absence {
@@ -164,7 +179,10 @@ pub fn record(
         };
         let opened_from = forwarder.missed_at.minus(skew_millis).max(now.minus(NEW_FOR_MILLIS));
         let may_spread = demand < Demand::Strict && forwarder.absence != Absence::Interrupted;
-        Some(Search { sender, forwarder, demand, may_spread, opened_from })
+        let later =
+            fault_starts.iter().filter(|&&it| sender.since.plus(LOST_PROBE_MILLIS_MAX) < it);
+        let others_wait_from = later.min().map(|it| it.minus(SKEW_MILLIS));
+        Some(Search { sender, forwarder, demand, may_spread, opened_from, others_wait_from })
     };
     let searches = Vec::from_iter(faults.silent_senders().filter_map(search));
     let mut is_any_back = false;

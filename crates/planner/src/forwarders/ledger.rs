@@ -52,7 +52,8 @@ pub struct Notes {
     pub is_claimed: bool,
     /// It has been compared with the others from its address since a fault, or is closed.
     pub is_compared: bool,
-    is_closed: bool,
+    /// When it was closed, or its forwarder came on another in its place.
+    ended_at: Option<LogicalTime>,
 }
 
 impl Notes {
@@ -77,7 +78,11 @@ impl Notes {
             self.steady_at = Some(now);
         }
         (self.noted_at, self.slot) = (now, Some(block.indexed.block.stream));
-        (self.is_judged, self.is_compared) = (self.is_closed, self.is_closed);
+        // A receiver that wakes from a pause finds requests on connections that were left long ago.
+        if now.since(self.running_since) >= SenderFact::COLLECTOR_EVERY_MILLIS {
+            self.ended_at.take_if(|it| now.since(*it) > GAP_MILLIS_MAX);
+            [self.is_judged, self.is_compared] = [self.ended_at.is_some(); 2];
+        }
         self.resources.retain(|&known| known != resource);
         self.resources.push_back(resource);
         self.resources.drain(..self.resources.len().saturating_sub(RESOURCES_MAX));
@@ -89,6 +94,11 @@ impl Notes {
         if millis >= self.oldest.1 || self.noted_at.since(self.oldest.0) > AGE_KEPT_MILLIS {
             self.oldest = (self.noted_at, millis);
         }
+    }
+
+    /// Nobody is missed on this connection after this `time`.
+    pub fn end(&mut self, time: LogicalTime) {
+        (self.ended_at, self.is_judged, self.is_compared) = (Some(time), true, true);
     }
 
     pub fn was_steady(&self) -> bool {
@@ -121,7 +131,7 @@ impl Notes {
 
     /// Whether it has had no note from this time on, until well after it.
     pub fn has_paused_from(&self, since: LogicalTime) -> bool {
-        self.last_pause.start <= since.plus(NOTICING_MILLIS)
+        self.last_pause.start <= since.plus(2 * SKEW_MILLIS)
             && since.plus(LOSS_MILLIS_MIN) <= self.last_pause.end
     }
 
@@ -131,10 +141,14 @@ impl Notes {
         after < at && millis >= millis_min.max(at.since(since) / 2)
     }
 
-    /// When the spans of the oldest recent request had ended, if that has come from a queue.
+    /// When the spans of its oldest recent request had ended.
+    pub fn oldest_end(&self) -> LogicalTime {
+        self.oldest.0.minus(self.oldest.1)
+    }
+
+    /// The same, if that has come from a queue.
     fn owes_since(&self) -> Option<LogicalTime> {
-        let (at, millis) = self.oldest;
-        (millis > SenderFact::LATE_MILLIS_MIN as u64).then(|| at.minus(millis))
+        (self.oldest.1 > SenderFact::LATE_MILLIS_MIN as u64).then(|| self.oldest_end())
     }
 }
 
@@ -205,8 +219,8 @@ impl Ledger {
         let Some(notes) = place(&mut self.links, id) else { return };
         if is_first {
             // A new connection can have the ID of a closed one.
-            (notes.opened_at, notes.is_claimed, notes.is_closed) = (Some(now), false, false);
-            notes.oldest = Default::default();
+            (notes.opened_at, notes.is_claimed, notes.ended_at) = (Some(now), false, None);
+            (notes.oldest, notes.is_judged, notes.is_compared) = Default::default();
             if (link.is_sole || is_new_address) && self.opened.len() < REMEMBERED_MAX {
                 self.opened.push_back((now, id));
             }
@@ -218,7 +232,7 @@ impl Ledger {
     /// A forwarder has left if it has closed a connection by `now`, and has no other in use.
     fn note_closed(&mut self, id: LinkId, now: LogicalTime) {
         if let Some(notes) = self.links.get_mut(&id) {
-            (notes.is_closed, notes.is_judged, notes.is_compared) = (true, true, true);
+            notes.end(now);
         }
         if self.open_links(id.0).all(|(_, it)| now.since(it.noted_at) > GAP_MILLIS_MAX) {
             self.addresses.entry(id.0).and_modify(|it| it.is_judged = true);
@@ -235,7 +249,7 @@ impl Ledger {
         &self,
         address: SenderAddress,
     ) -> impl Iterator<Item = (ConnectionId, &Notes)> {
-        self.links_of(address).filter(|it| !it.1.is_closed)
+        self.links_of(address).filter(|it| it.1.ended_at.is_none())
     }
 
     /// Whether a forwarder at `address` has been steady within the time that is remembered.

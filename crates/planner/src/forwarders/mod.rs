@@ -28,9 +28,13 @@ pub fn judge(
     (now, unheard_slots): (LogicalTime, &[StreamId]),
     faults: &mut Faults,
     deliveries: &SenderEvidence,
+    patience_millis: u64,
 ) -> bool {
-    let is_any_overdue = Judge { ledger, faults, deliveries, now }.record_overdue(unheard_slots);
-    heard::record(ledger, now, faults, deliveries) | is_any_overdue
+    let is_any_overdue =
+        Judge { ledger, faults, deliveries, now, patience_millis }.record_overdue(unheard_slots);
+    heard::record(ledger, now, faults, deliveries)
+        | faults.record_returns_to_forwarders()
+        | is_any_overdue
 }
 
 #[cfg(test)]

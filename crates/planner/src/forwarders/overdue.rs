@@ -5,7 +5,7 @@
 //!
 //! | It has delivered until | It is overdue |
 //! |---|---|
-//! | A receiver has asked it to reconnect | After its usual time between two notes and 1.5 s, if that time is at most 4 s |
+//! | A receiver has asked it to reconnect, or its connection has broken | After its usual time between two notes and 1.5 s, if that time is at most 4 s |
 //! | A fault after which its receiver is back | Once all senders have [retried](Return) |
 //! | Its receiver has failed or stopped, and stays away | After 12 s. The failure explains that if it is heard with its first retry |
 //! | Its receiver has begun to report that its replies are lost | After 12 s. Nothing suggests that it has died with that receiver |
@@ -15,7 +15,8 @@
 //! Forwarders with pools of connections can share an address, behind a proxy or a NAT. A connection that has ceased with a fault is then
 //! overdue by itself if none of its last resources comes again, although one of them had kept coming. But a pod may also have ended,
 //! so the address must have shown that it is shared, by another connection that was in use at the same time for other resources. If
-//! there was no room to remember all deliveries, traces are only marked.
+//! there was no room to remember all deliveries, traces are only marked. Where they share their resources too, nothing tells them apart.
+//! But if such an address has fewer connections in use than before, the log is kept in case one of them is cut off.
 //!
 //! For example, a Collector's link is cut at 100 s, and its receiver is restarted from 100.5 s to 101 s. The others have retried by
 //! 110 s. At 113 s that Collector is overdue, and all traces from 94 s on wait until it is heard, as if its receiver had stayed.
@@ -50,6 +51,7 @@ pub struct Judge<'a> {
     pub faults: &'a mut Faults,
     pub deliveries: &'a SenderEvidence,
     pub now: LogicalTime,
+    pub patience_millis: u64,
 }
 
 /// Whether the sender with these `notes` has delivered until `fault`, and not since.
@@ -112,7 +114,14 @@ impl Judge<'_> {
         let opened_from = during.start.minus(SKEW_MILLIS);
         let sender = self.ledger.missing(key, during, absence);
         let forwarder = sender.forwarder.expect("the ledger has only forwarders");
-        Search { sender, forwarder, demand: Demand::Prompt, may_spread: true, opened_from }
+        Search {
+            sender,
+            forwarder,
+            demand: Demand::Prompt,
+            may_spread: true,
+            opened_from,
+            others_wait_from: None,
+        }
     }
 
     /// Has those of the `searches` recorded that were steady, and have not come again. Returns whether there is any.
@@ -225,6 +234,17 @@ impl Judge<'_> {
         self.record_missing(ceased.into_iter().map(search).collect(), Faults::record_overdue)
     }
 
+    /// Whether the pools at `address` deliver again after `fault`, but keep fewer connections in use than before.
+    fn has_shrunk(&self, address: SenderAddress, fault: &Return) -> bool {
+        let count_at = |time: LogicalTime| {
+            let lasting = self.ledger.open_links(address).filter(|(_, it)| {
+                !it.is_sole() && it.first_noted_at < it.noted_at && it.first_noted_at <= time
+            });
+            lasting.filter(|(_, it)| it.was_in_use_at(time)).count()
+        };
+        (1..count_at(fault.away.start)).contains(&count_at(self.now))
+    }
+
     /// Judges the connections whose addresses are heard again after `fault`, by their resources.
     fn compare_links(&mut self, fault: &Return) -> bool {
         let (back, deliveries) = (fault.away.end, self.deliveries);
@@ -238,7 +258,11 @@ impl Judge<'_> {
                 ceased.push(id);
             }
         }
-        let mut is_any_overdue = false;
+        let mut is_any_overdue =
+            ceased.chunk_by(|a, b| a.0 == b.0).any(|it| self.has_shrunk(it[0].0, fault));
+        if is_any_overdue {
+            self.faults.record_doubt(fault.away.start.minus(SKEW_MILLIS), self.patience_millis);
+        }
         for (address, connection) in ceased {
             let it = &self.ledger.links[&(address, connection)];
             let busy = it.resources.iter().rfind(|&&it| deliveries.has_kept_coming(it));

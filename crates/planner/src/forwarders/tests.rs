@@ -122,7 +122,7 @@ impl Story {
             for &notice in self.notices.iter().filter(|it| it.0 == second) {
                 let block = block_with(notice);
                 deliveries.add(&block);
-                senders.add(&block, &mut cuts, REACH_MILLIS);
+                senders.add(&block, &mut cuts, &deliveries, REACH_MILLIS);
                 successor.replay(&block);
             }
             cuts.indexed_until.logical = time(second);
@@ -261,6 +261,12 @@ fn a_reset_late_in_the_lease_leaves_time_for_the_channel_to_connect() {
 }
 
 #[test]
+fn so_does_the_return_of_the_receiver_at_which_a_gateway_is_stuck() {
+    let story = Story::default().fails(100, 0, Some(182)).delivers(FIRST, 60..101);
+    assert_eq!(story.delivers_aged(FIRST.next(), 240..900, 140).fate(110).waits_seconds, 181);
+}
+
+#[test]
 fn a_gateway_that_does_not_come_again_after_a_restart_is_missed_beside_one_that_does() {
     let by_balancer = |link| Link { address: 1, is_balancer: true, ..link };
     let apart = (by_balancer(FIRST), by_balancer(Link { slot: 1, ..SECOND }));
@@ -282,6 +288,55 @@ fn a_gateway_that_does_not_come_again_after_a_restart_is_missed_beside_one_that_
             assert_eq!(story.delivers(first.next(), 108..900).missed_until(), None);
         }
     }
+}
+
+/// Both have the same address and the same pods, and one connection in use. The first is cut off as their receiver restarts, unless it `is_back`.
+fn two_pools_at_a_restart(is_back: bool) -> Story {
+    let (first, second) = pairs().last().expect("there are four");
+    let story = Story::default()
+        .fails(100, 0, Some(101))
+        .delivers(first, 60..101)
+        .delivers(second, 60..101);
+    story
+        .delivers_aged(second.next(), 108..900, 8)
+        .delivers(first.next(), 108..900 * u64::from(is_back))
+}
+
+#[test]
+fn the_log_is_kept_if_an_address_has_fewer_connections_after_a_restart() {
+    assert!(two_pools_at_a_restart(false).fate(600).keeps_log);
+    assert_eq!(two_pools_at_a_restart(true).fate(600), PROMPT);
+}
+
+#[test]
+fn two_pools_with_one_address_and_the_same_pods_are_told_apart_after_a_restart() {
+    assert!(two_pools_at_a_restart(false).fate(150).is_marked, "nothing waits for the first");
+}
+
+#[test]
+fn the_retries_of_another_pool_after_a_later_fault_do_not_end_a_silence() {
+    let (first, second) = pairs().last().expect("there are four");
+    let story =
+        Story::default().falls_silent(first).delivers(second, 60..106).fails(105, 0, Some(106));
+    let story = story.delivers_aged(second.next(), 112..900, 7);
+    assert_eq!(story.missed_until(), Some(900));
+    assert_eq!(story.delivers_aged(first.next(), 160..900, 60).missed_until(), Some(159));
+}
+
+#[test]
+fn a_paused_receiver_keeps_a_gateway_missing_only_until_it_wakes_and_only_if_that_has_stayed() {
+    let paused = Story::default().fails(100, 0, Some(130)).delivers(FIRST, 60..101);
+    let fact = SenderFact::Forwarded {
+        link: FIRST.noted(),
+        resource: POD,
+        age_millis: 30_000,
+        is_first: false,
+    };
+    let woken = paused.notes(130, FIRST, fact);
+    let stayed =
+        (132..900).step_by(2).fold(woken.clone(), |it, second| it.notes(second, FIRST, fact));
+    assert_eq!(stayed.missed_until(), Some(129));
+    assert_eq!(woken.delivers(Link { slot: 1, ..FIRST.next() }, 108..900).missed_until(), None);
 }
 
 #[test]
@@ -360,6 +415,16 @@ fn gateways_that_are_replaced_one_by_one_are_not_missed_even_if_a_receiver_fails
 }
 
 #[test]
+fn a_gateway_that_has_fallen_silent_with_its_receiver_and_has_moved_is_not_missed_again() {
+    let first = Link { is_balancer: true, ..FIRST };
+    let story = Story::default().fails(101, 0, Some(111)).falls_silent(first);
+    assert_eq!(
+        story.delivers(Link { slot: 1, ..first.next() }, 106..900).missed_until(),
+        Some(105)
+    );
+}
+
+#[test]
 fn a_failed_receiver_does_not_make_the_connections_that_were_left_long_ago_count() {
     let silent = SenderFact::ForwarderSilent { link: FIRST.noted(), resource: POD, millis: 58_000 };
     let story = Story::default().fails(100, 0, Some(160)).delivers(FIRST, 60..101);
@@ -398,7 +463,7 @@ fn ledger(seconds: &[u64]) -> Ledger {
 /// Whether the `ledger` has a forwarder overdue at this `second`, if the receiver of `slot` reports lost replies.
 fn is_overdue(ledger: &mut Ledger, second: u64, slot: u32) -> bool {
     let (faults, deliveries) = (&mut Faults::default(), &SenderEvidence::default());
-    judge(ledger, (time(second), &[StreamId(slot)]), faults, deliveries)
+    judge(ledger, (time(second), &[StreamId(slot)]), faults, deliveries, 3_600_000)
 }
 
 /// The second in which a Collector is overdue that is noted at slot 0 in these `seconds`, if the receiver of `slot` reports lost

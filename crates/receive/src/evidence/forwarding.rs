@@ -73,8 +73,14 @@ impl Evidence {
 
     /// The receiver asks the client to reconnect, or closes the connection. A forwarder then has none that could fall silent.
     pub fn on_dismissed(&self, trail: &Trail) {
-        if !trail.is_dismissed.swap(true, Relaxed)
-            && let Some(noted) = trail.noted.lock().unwrap().as_ref()
+        if !trail.is_dismissed.swap(true, Relaxed) {
+            self.on_broken(trail);
+        }
+    }
+
+    /// The connection ends, although its client has not chosen that.
+    pub fn on_broken(&self, trail: &Trail) {
+        if let Some(noted) = trail.noted.lock().unwrap().as_ref()
             && let Some(link) = trail.link(noted).filter(|_| noted.forwarded.is_some())
         {
             self.state.lock().unwrap().forwarders.on_dismissed(link.address);

@@ -74,6 +74,7 @@ struct State {
     /// Only in HTTP/1, where a slow reply makes a pause that the next request ends at once.
     replied_at: Option<Instant>,
     stage: Stage,
+    sent_at: Option<Instant>,
 }
 
 /// How a sender's requests have followed each other.
@@ -119,7 +120,13 @@ impl Ping {
                 requests: 0,
                 longest_pause: Duration::ZERO,
             };
-            Box::new(State { is_http2, rhythm, replied_at: None, stage: Stage::Answered })
+            Box::new(State {
+                is_http2,
+                rhythm,
+                replied_at: None,
+                stage: Stage::Answered,
+                sent_at: None,
+            })
         });
         state.rhythm.add(now);
         state.stage = Stage::Answered;
@@ -153,6 +160,12 @@ impl Ping {
     /// Whether that has happened. The Collector's own close is then an answer, and no sign that it has left.
     pub fn has_closed(&self) -> bool {
         self.has_closed.load(Relaxed)
+    }
+
+    /// Whether a close that comes now may be the answer to a ping.
+    pub fn was_just_sent(&self) -> bool {
+        let sent_at = self.state.lock().unwrap().as_ref().and_then(|it| it.sent_at);
+        sent_at.is_some_and(|it| it.elapsed() <= ANSWER_TIME_MAX)
     }
 
     /// Has a ping sent if one is due, and returns whether the last is overdue. The Collector `awaits_reply` if a request is at the log.
@@ -194,6 +207,7 @@ impl Ping {
                 && let Stage::Due(bytes) = state.stage
             {
                 state.stage = Stage::Sent(bytes, Instant::now());
+                state.sent_at = Some(Instant::now());
                 return;
             }
         }

@@ -186,6 +186,27 @@ async fn one_on_http1_is_silent_in_an_upload_or_until_it_closes_and_a_request_th
 }
 
 #[tokio::test]
+async fn a_forwarder_on_http2_is_pinged_whatever_its_name() {
+    with_receiver(false, async |_, receiver| {
+        let is_pinged = |agent, resources: u32| {
+            let connection = Arc::new(Connection::new());
+            _ = connection.trail.address.set([127, 0, 0, 1].into());
+            let resources = Vec::from_iter((0..resources).map(etg_core::ResourceId));
+            receiver.evidence.annotate(&connection.trail, &mut [], &resources);
+            let head = http::Request::post("/v1/traces")
+                .version(http::Version::HTTP_2)
+                .header("user-agent", agent);
+            let request = head.body(http_body_util::Empty::<Bytes>::new()).unwrap();
+            drop(receiver.clone().handle(request, connection.clone()));
+            connection.ping.rhythm().is_some()
+        };
+        assert!(is_pinged("span-forwarder/1.0", 2) && !is_pinged("span-forwarder/1.0", 1));
+        assert!(!is_pinged("OTel-OTLP-Exporter-Java/1.55.0", 2), "SDKs behind a proxy stay SDKs");
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_proxy_that_forwards_a_collectors_agent_is_pinged_only_in_http2() {
     use http::Version;
 
