@@ -109,20 +109,24 @@ impl Terms<'_> {
         let since = first_unheard.filter(|_| during.is_empty()).unwrap_or(during.start);
         let patience_millis = outages.patience_millis();
         let given_up = since.plus(patience_millis);
-        let lease_end = since.plus(LEASE_MILLIS).max(silence.reconnects_by.unwrap_or_default());
-        let lease_end = lease_end.min(given_up);
+        let lease_end = silence.lease_end(since).min(given_up);
 
         // Until when traces wait, until when they are marked, and until when the log is kept.
         let mut ends = [since; 3];
         let mut extend = |to: [LogicalTime; 3]| ends = [0, 1, 2].map(|it| ends[it].max(to[it]));
         if silence.millis > 0 {
             let may_have_failed = silence.millis >= LOSS_MILLIS_MIN;
-            let caught_up = during.end.plus(match may_have_failed {
+            let rest_millis = match may_have_failed {
                 true => Backoff::Sender.catch_up_millis(silence.millis) + self.reach_millis,
                 false => Backoff::Tcp.catch_up_millis(silence.millis),
-            });
+            };
+            let caught_up = during.end.plus(rest_millis);
             let at_risk_until = if may_have_failed { caught_up } else { since };
-            let awaited_until = if during.end <= lease_end { caught_up } else { lease_end };
+            let awaited_until = match silence.heard_in_time {
+                _ if during.end <= lease_end => caught_up,
+                Some(time) => lease_end.max(time.min(lease_end).plus(rest_millis)),
+                None => lease_end,
+            };
             extend([awaited_until, at_risk_until, at_risk_until]);
         }
         for sender in silence.all_senders(&during) {
@@ -226,8 +230,7 @@ impl Faults {
             {
                 let unlisted = silence.all_senders(during).last().expect("some are unlisted");
                 if !failures.explain(&unlisted, time) {
-                    (during.end, silence.millis) =
-                        (during.end.max(time), silence.millis.max(millis));
+                    silence.add_heard(during, time, millis);
                 }
                 silence.unlisted = if is_any_left { silence.unlisted } else { 0 };
                 is_any_heard = true;
@@ -246,8 +249,7 @@ impl Faults {
                 was_listed = true;
                 let is_explained = !silence.is_overdue && failures.explain(&sender, time);
                 if !is_explained && millis > LOST_PROBE_MILLIS_MAX {
-                    (during.end, silence.millis) =
-                        (during.end.max(time), silence.millis.max(millis));
+                    silence.add_heard(during, time, millis);
                 }
             }
         }
@@ -305,6 +307,7 @@ impl Faults {
         let (failures, mut has_any_moved) = (Failures::among(&self.recent), false);
         for (during, silence) in self.silences() {
             let is_due = during.start.plus(LOSS_MILLIS_MIN) < entered.start;
+            let mut longest_millis = None;
             silence.senders.retain_mut(|it| {
                 if !is_due || it.has_moved || it.forwarder.is_some() || !has_come(it.resource) {
                     return true;
@@ -312,11 +315,11 @@ impl Faults {
                 (it.has_moved, has_any_moved) = (true, true);
                 let is_explained = !silence.is_overdue && failures.explain(it, entered.end);
                 if !is_explained {
-                    during.end = during.end.max(entered.end);
-                    silence.millis = silence.millis.max(entered.end.since(it.since));
+                    longest_millis = longest_millis.max(Some(entered.end.since(it.since)));
                 }
                 !is_explained
             });
+            longest_millis.into_iter().for_each(|it| silence.add_heard(during, entered.end, it));
         }
         self.forget_empty_silences();
         has_any_moved

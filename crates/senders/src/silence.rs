@@ -5,6 +5,8 @@ use std::ops::Range;
 use etg_stream::{LogicalTime, StreamId};
 use serde::{Deserialize, Serialize};
 
+use super::progress::LEASE_MILLIS;
+
 /// Probes are a second apart, so a silence shorter than this is a single lost packet. Among thousands of connections there is always one.
 pub const LOST_PROBE_MILLIS_MAX: u64 = 2_800;
 
@@ -21,6 +23,9 @@ pub struct Silence {
     pub unlisted_slot: Option<StreamId>,
     /// The longest that any one was silent before it was heard again.
     pub millis: u64,
+    /// When the last was heard that came within the lease.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub heard_in_time: Option<LogicalTime>,
     /// Its senders have missed their retries, so no failure explains it.
     pub is_overdue: bool,
     /// A connection was closed or a receiver was back within the lease, and a forwarder may not connect again before this time.
@@ -83,6 +88,24 @@ impl Silence {
     /// Whether some sender has not been heard again.
     pub fn is_open(&self) -> bool {
         self.unlisted > 0 || self.senders.iter().any(|it| !it.has_moved)
+    }
+
+    /// Until when its senders are awaited if they stay silent, as they have been `since` this time.
+    pub(super) fn lease_end(&self, since: LogicalTime) -> LogicalTime {
+        since.plus(LEASE_MILLIS).max(self.reconnects_by.unwrap_or_default())
+    }
+
+    /// One is heard again at `time`, after so many `millis`. That prolongs the time `during` which the silence has lasted.
+    pub(super) fn add_heard(
+        &mut self,
+        during: &mut Range<LogicalTime>,
+        time: LogicalTime,
+        millis: u64,
+    ) {
+        (during.end, self.millis) = (during.end.max(time), self.millis.max(millis));
+        if time <= self.lease_end(during.start) {
+            self.heard_in_time = self.heard_in_time.max(Some(time));
+        }
     }
 
     /// The listed senders, and one that stands for the others. The silence has lasted `during` this time.

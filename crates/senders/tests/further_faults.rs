@@ -166,3 +166,14 @@ fn no_trace_waits_for_a_silent_sender_beyond_the_patience() {
         assert!((30_000..=30_000 + REACH_MILLIS).contains(&released.since(SINCE)) && is_marked);
     }
 }
+
+#[test]
+fn a_sender_that_is_heard_after_the_lease_does_not_end_the_wait_for_one_that_came_in_time() {
+    let mut faults = Faults::default();
+    for (connection, millis) in [(1, 110_000), (2, 125_000)] {
+        faults.record_silence(silent(connection, SINCE, true));
+        faults.record_reachable(connection, SINCE.plus(millis), millis);
+    }
+    let outages = SenderModel::default().outages(&faults, REACH_MILLIS);
+    assert_eq!(fate(&outages, SINCE).0, SINCE.plus(110_000 + 45_000 + REACH_MILLIS));
+}
