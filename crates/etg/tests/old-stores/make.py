@@ -498,7 +498,7 @@ def unanswered(world: World) -> None:
 
 
 def tenants(world: World) -> None:
-    """From version 15: two exporters, of which one has set traces aside and one has chosen traces, and a trace that took its sampled spans."""
+    """From version 15: an exporter that has set traces aside, one that has chosen some, and a trace that took its sampled spans."""
     (world.root / "printed/policies.yaml").write_text(POLICIES)
     world.receive("--reach-time 300ms --lookback 3s --hold 2s --policies printed/policies.yaml")
     world.send([span(9, 1, 0, SERVER)], "gold", "taken")
