@@ -87,3 +87,13 @@ fn trust_in_the_streams_does_not_let_todays_rules_make_a_part_of_an_older_versio
     let refusal = world.etg("repair --store store --streams streams --trust-streams").fails();
     assert!(refusal.contains("made under version 14"), "{refusal}");
 }
+
+/// Version 13 has spent its rate limits on other sampled traces than today's rules do.
+#[test]
+fn a_part_whose_sampled_traces_todays_policies_would_not_keep_is_rebuilt() {
+    let world = unpack(13, "sampled");
+    fs::write(world.path("store/windows/000000/0000000005-0.part"), "damaged").unwrap();
+    let mut repair = world.etg("repair --store store");
+    assert!(repair.exits().success(), "the part is refused: {}", repair.stderr());
+    assert!(begins_as_then(&world));
+}
