@@ -9,7 +9,7 @@ const FLAGS: &str = "--collectors 2 --reach 100";
 
 /// The lines of `stream` at these `positions`. Each trace has a span at the same position of either stream.
 fn lines(stream: u32, positions: Range<u32>) -> String {
-    let tags = |number| if stream == 1 && number % 50 == 0 { "error=1" } else { "" };
+    let tags = |number| if stream == 1 && number % 200 == 0 { "error=1" } else { "" };
     positions.map(|it| span(&format!("a{it}"), stream, "op", tags(it))).collect()
 }
 
@@ -30,11 +30,11 @@ fn assert_whole_from(world: &World, ends: [u32; 2], first: u32) {
     world.etg("init --streams streams --store store --reach 100").succeeds();
     (0..)
         .zip(ends)
-        .for_each(|(stream, end)| world.append(stream.into(), lines(stream, end..9_000)));
+        .for_each(|(stream, end)| world.append(stream.into(), lines(stream, end..200_000)));
     world.up(FLAGS).succeeds();
     let mut cat = world.etg("cat --store store --format lines");
     let (output, marks) = (String::from_utf8(cat.succeeds().stdout()).unwrap(), cat.stderr());
-    for number in (0..9_000).step_by(50) {
+    for number in (0..200_000).step_by(200) {
         let spans = output.matches(&format!("a{number}|")).count();
         let is_marked = marks.contains(&format!("trace a{number} is possibly incomplete"));
         assert!(spans == 2 || number < first && (spans == 0 || is_marked), "trace {number}");

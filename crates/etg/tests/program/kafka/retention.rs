@@ -413,7 +413,7 @@ fn start_after_an_uneven_past(trimmed: u32) {
 
 /// The lines of `stream` at these positions. Each trace has a span at the same position of either stream.
 fn level_lines(stream: u64, positions: std::ops::Range<u32>) -> String {
-    let tags = |number| if stream == 0 && number % 10 == 0 { "error=1" } else { "" };
+    let tags = |number| if stream == 0 && number % 200 == 0 { "error=1" } else { "" };
     positions.map(|it| span(&format!("a{it}"), stream, "op", tags(it))).collect()
 }
 
@@ -422,17 +422,17 @@ fn level_lines(stream: u64, positions: std::ops::Range<u32>) -> String {
 fn a_start_at_the_ends_keeps_the_distance_between_the_partitions() {
     for trimmed in [[0, 0], [700, 200]] {
         let mut site = Site { record_lines: 1, ..Site::new(2) };
-        let ends = [(0, 3_000), (1, 2_500)];
+        let ends = [(0, 3_000), (1, 1_500)];
         ends.iter().for_each(|&(it, end)| site.world.append(it, level_lines(it, 0..end)));
         site.send();
         site.delete_before(&trimmed);
         site.etg("init --input lines --reach 100 --start-at-end").succeeds();
-        ends.iter().for_each(|&(it, end)| site.world.append(it, level_lines(it, end..5_000)));
+        ends.iter().for_each(|&(it, end)| site.world.append(it, level_lines(it, end..200_000)));
         site.send();
         site.etg("up --run-dir run --input lines --reach 100 --collectors 2 --stop-at-end")
             .succeeds();
         let output = String::from_utf8(site.world.cat()).unwrap();
-        for number in (3_000..5_000).step_by(10) {
+        for number in (3_000..200_000).step_by(200) {
             assert_eq!(output.matches(&format!("a{number}|")).count(), 2, "trace {number}");
         }
     }
@@ -454,13 +454,13 @@ fn it_is_refused_if_their_offsets_do_not_count_lines() {
 #[test]
 fn a_partition_that_is_behind_by_as_much_as_the_other_has_lost_is_aligned() {
     let mut site = Site { record_lines: 1, ..Site::new(2) };
-    site.world.append(0, level_lines(0, 0..4_000));
-    site.world.append(1, level_lines(1, 0..3_500));
+    site.world.append(0, level_lines(0, 0..205_000));
+    site.world.append(1, level_lines(1, 0..200_000));
     site.send();
-    site.delete_before(&[500, 0]);
+    site.delete_before(&[5_000, 0]);
     site.etg("up --run-dir run --input lines --reach 100 --collectors 2 --stop-at-end").succeeds();
     let output = String::from_utf8(site.world.cat()).unwrap();
-    for number in (500..3_500).step_by(10) {
+    for number in (5_000..200_000).step_by(200) {
         assert_eq!(output.matches(&format!("a{number}|")).count(), 2, "trace {number}");
     }
 }
