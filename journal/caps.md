@@ -12,7 +12,7 @@ Beyond these, a trace can be partial without a mark. Its missing spans become la
 
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
-| `kafka` `CATCH_UP_MAX`; `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 4 s, 60 s, 600 s | The wait for a follower or a queue ends, or the marking after a shortened lookback | None |
+| `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 60 s, 600 s | The wait for a queue ends, or the marking after a shortened lookback | None |
 
 Beyond these, one trace teaches less than it could. A later trace makes up for that, but until then a span may not be awaited.
 
@@ -28,7 +28,7 @@ Beyond these, one trace teaches less than it could. A later trace makes up for t
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
 | `table` `HELD_ENTRIES_MAX`, `HELD_BYTES_MAX`, `COPIES_MAX` | 500,000, 512 MiB, 8 times | Released as `too_large_to_hold` ([AS14](bugs/as14-copies-count-towards-the-cap.md)) | `copies_do_not_count_towards_the_cap` |
-| `kafka` `RETRIES_MAX` | 300 s | The wait for a hung producer ends, and its traces are marked ([KB5](bugs/kb5-caps-end-a-wait-without-a-mark.md)) | `an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces` |
+| `kafka` `RETRIES_MAX`, `CATCH_UP_MAX` | 300 s | The wait for a hung producer or a follower ends, and its traces are marked ([KB5](bugs/kb5-caps-end-a-wait-without-a-mark.md)) | `an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces` |
 | `leader/standstills` `STANDSTILL_MAX`, `ROUND_MAX` | 30 s, 300 s | Traces wait for that copy again once the longer one is out of reach | `traces_wait_for_a_copy_whose_round_is_longer_than_its_last` |
 | `receive/sender_queues` `RESOURCES_MAX` | 4,096 | The quieter half is forgotten. A sender that works off a queue is busy, and keeps its place | `a_busy_sender_is_followed_among_more_resources_than_are_remembered` |
 | `table` `TRACE_BYTES_MAX` | 4 MiB | Sorted in files, without snapshots | `a_large_trace_is_held_up_to_the_cap_and_its_copies_do_not_make_it_large` |

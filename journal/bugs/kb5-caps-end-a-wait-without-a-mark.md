@@ -9,8 +9,8 @@ A file's copy stood still for 38 s and then for 92 s, while the original's colle
 
 **Cause.** A silent broker was given up 60 s after Kafka had dropped it. A copy counted as behind by only its last round.
 
-**Fix.** A silent broker is awaited for five minutes, as a deposed one was. librdkafka cannot be set to wait longer for a request, and by default gives a record up then.
-The planner marks the traces of any outage of a topic that has lasted about that long (`planner/src/cuts.rs`), so neither cap needs a signal of its own.
+**Fix.** A silent broker is awaited for five minutes, as a deposed one was, and so is a follower that is catching up, which had 4 s. librdkafka cannot be set to wait longer for a request, and by default gives a record up then.
+The planner marks the traces of any outage of a topic that has lasted about that long (`planner/src/cuts.rs`), so no such cap needs a signal of its own.
 While a copy is out of reach, time stands still with a copy that has shown a long round (`leader/src/standstills.rs`).
 
 **Option that was not taken.** Keeping the 60 s, and marking all traces from then until five minutes. That is prompt, but leaves traces partial that can be whole, and loses the missing lines for good.
@@ -19,6 +19,5 @@ While a copy is out of reach, time stands still with a copy that has shown a lon
 A quiet file whose copy has lately stood still holds the output up while the other machine is down, until that is taken off the list of collectors.
 
 **What remains.** A copy whose first long standstill begins after the original is out of reach looks like a quiet file, and a new leader has not seen earlier rounds.
-A follower that keeps fetching, but is over 4 s behind, is still believed after 4 s.
 
-**Tests.** `roll_call` in `etg-kafka`, `cuts::tests::an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces`, and the script `copies::traces_wait_for_a_copy_whose_round_is_longer_than_its_last`.
+**Tests.** `roll_call` and `writable` in `etg-kafka`, `cuts::tests::an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces`, and the script `copies::traces_wait_for_a_copy_whose_round_is_longer_than_its_last`.

@@ -33,8 +33,9 @@ use crate::metadata::{BrokerAddress, Metadata, Partition};
 
 /// A high watermark that is behind the log's end, and has stood still for this long, is stalled.
 const STALL_MIN: Duration = Duration::from_secs(1);
-/// One that is still moving after this long is believed, or a slow follower could stop the output for good.
-const CATCH_UP_MAX: Duration = Duration::from_secs(4);
+/// One that is still moving after this long is believed, and the planner marks the traces that have waited. By default Kafka ceases to
+/// wait for a follower after 30 s.
+const CATCH_UP_MAX: Duration = crate::hung_writes::RETRIES_MAX;
 /// A high watermark that is behind is asked for again after as long as it has been awaited, within these limits.
 const POLL_DELAY_MIN: Duration = Duration::from_millis(5);
 const POLL_DELAY_MAX: Duration = Duration::from_millis(100);
@@ -211,7 +212,8 @@ mod tests {
     #[test]
     fn a_high_watermark_is_awaited_while_it_moves_but_not_for_ever() {
         assert_eq!(outcome(|millis| millis / 2), (2_000, Some(1_000)));
-        assert_eq!(outcome(|millis| millis / 100), (4_000, Some(40)));
+        assert_eq!(outcome(|millis| millis / 100), (100_000, Some(1_000)));
+        assert_eq!(outcome(|millis| millis / 500), (300_000, Some(600)));
         assert_eq!(outcome(|_| 0), (1_000, None));
         assert_eq!(outcome(|millis| millis.min(3_500) / 100), (4_500, None));
     }
