@@ -87,6 +87,10 @@ pub struct Extent {
     /// The file was gone when the extent was closed. `end` is then only how far it is known to have reached, and a block that no plan had yet may end later.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_vanished: bool,
+    /// Nobody is expected to bring its bytes back, so the leader gives them up if it cannot do without them. That goes for a pattern's
+    /// file that was truncated without a copy or has been missing for long, and for what a file gained between its copying and its truncation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost_for_good: bool,
 }
 
 /// How a file is recognised, whatever it is called.
@@ -239,7 +243,7 @@ impl FileMap {
         let mut map = Self::default();
         for name in names {
             let file = Some(map.add_file(KnownFile { name: name.clone(), ..KnownFile::default() }));
-            let extent = Extent { offset: 0, file, start: 0, end: None, has_vanished: false };
+            let extent = Extent { file, ..Extent::default() };
             map.streams.push(FileChain { name: name.clone(), extents: vec![extent] });
         }
         map

@@ -1,6 +1,7 @@
 //! Gaps: ranges of the streams that were deleted or damaged while they were still needed.
 //!
-//! Work stops at such a range until an operator has given it up (`etg accept-gap`). From then on it is
+//! Work stops at such a range until an operator has given it up (`etg accept-gap`), or the leader has, if its file is
+//! [lost for good](crate::Extent::is_lost_for_good). From then on it is
 //! not indexed, and no block that overlaps it is read again. The traces that would have looked back
 //! on it are marked as possibly incomplete.
 //!
@@ -71,10 +72,10 @@ pub struct Gaps(pub Vec<Gap>);
 impl Gaps {
     /// The gaps that are not withdrawn, with their places.
     pub fn in_force(&self) -> impl Iterator<Item = (usize, &Gap)> {
-        let is_withdrawn = |place| self.0.iter().any(|it| it.withdraws == Some(place));
+        let withdrawn = Vec::from_iter(self.0.iter().filter_map(|it| it.withdraws));
         let gaps = self.0.iter().enumerate();
         let is_gap = |it: &Gap| it.withdraws.is_none() && it.rewinds_to.is_none();
-        gaps.filter(move |&(place, gap)| is_gap(gap) && !is_withdrawn(place))
+        gaps.filter(move |&(place, gap)| is_gap(gap) && !withdrawn.contains(&place))
     }
 
     /// The first window that the newest rewind has left to be planned anew.

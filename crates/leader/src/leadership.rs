@@ -334,9 +334,13 @@ impl Coordinator {
             .await
     }
 
-    async fn count_gaps(&self) -> Result<usize, Halt> {
+    async fn give_up_and_count_gaps(&self) -> Result<usize, Halt> {
         let Assembler { store, manifest, watchdog, .. } = &*self.assembler;
-        let gaps = retry(|failure| self.warn(&failure.reason), || store.gaps(manifest));
+        let gaps = || async {
+            super::lost_files::give_up(store, manifest).await?;
+            store.gaps(manifest).await
+        };
+        let gaps = retry(|failure| self.warn(&failure.reason), gaps);
         Ok(watchdog.during(gaps).await?.0.len())
     }
 
@@ -374,11 +378,11 @@ impl Coordinator {
         };
         // A leader that has fallen behind another may find its windows deleted, or the records that they
         // read. That is no damage, so only a leader that is up to date may halt the cluster. The same
-        // goes for one that has run into a gap which an operator has accepted since it resumed.
+        // goes for one that has run into a gap which was accepted since it resumed, or which it may accept itself.
         let known_gaps = driver.gaps.lock().unwrap().0.len();
         match result {
             Err(_) if self.latest_window(None).await? > known => Ok(Outcome::Overtaken),
-            Err(Halt::StreamChanged(_)) if self.count_gaps().await? > known_gaps => {
+            Err(Halt::StreamChanged(_)) if self.give_up_and_count_gaps().await? > known_gaps => {
                 Ok(Outcome::Overtaken)
             }
             result => result,

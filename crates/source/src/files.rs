@@ -30,7 +30,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use async_trait::async_trait;
-use etg_core::{FileChain, FileMap};
+use etg_core::{Extent, FileChain, FileMap};
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -40,7 +40,7 @@ pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
 use self::ending::Names;
 pub use self::following::{Followed, PackedMap, Query};
 pub use self::inventory::{Holding, Inventory};
-pub use self::naming::{Naming, rank_in, uncompressed};
+pub use self::naming::{Naming, rank_in, rotated_from, uncompressed};
 use self::reader::FileReader;
 pub use self::tracking::{Catalog, FileSet};
 use self::tracking::{LookError, Purpose, Tracker};
@@ -167,6 +167,22 @@ impl Files {
     /// The files as far as a cluster has recorded them.
     pub async fn stored_inventory(&self) -> Result<Inventory, SourceError> {
         self.look(Purpose::Inspect).await.map(Inventory)
+    }
+
+    /// Whether a cluster that finds the files as in `inventory` goes on by itself, although the one with this `offset` of `stream` is gone.
+    pub fn may_pass(&self, inventory: &Inventory, stream: StreamId, offset: Offset) -> bool {
+        let view = &inventory.0;
+        let extent = view.chain(stream).ok().and_then(|it| it.extent_at(offset));
+        extent.is_some_and(|it| it.is_lost_for_good || self.is_passing(view, it))
+    }
+
+    /// Whether the file of `extent` is missing, and is awaited only for a while.
+    fn is_passing(&self, view: &View, extent: &Extent) -> bool {
+        let missing = extent.file.filter(|&it| self.set.is_timed && view.any_of(it).is_none());
+        missing.is_some_and(|id| {
+            let name = &view.map.files[&id].name;
+            account::is_passing(&self.set.naming, &view.map, &view.listing, name)
+        })
     }
 
     /// Whether none of the streams will grow again.
@@ -378,7 +394,19 @@ impl Files {
                 break;
             }
         }
+        if matches!(reader, Err(SourceError::Changed(Change::Vanished)))
+            && self.is_awaited(&*self.last_view().await?, interval)
+        {
+            return Err(view::not_found());
+        }
         reader
+    }
+
+    /// Whether the cluster waits for the missing file of `interval`, until that is lost for good.
+    fn is_awaited(&self, view: &View, Interval { stream, from, .. }: &Interval) -> bool {
+        let extent = view.chain(*stream).ok().and_then(|it| it.extent_at(from.offset));
+        self.revises(view)
+            && extent.is_some_and(|it| !it.is_lost_for_good && self.is_passing(view, it))
     }
 
     /// Whether `interval` is of an open file that has no anchor in `view`. Only the newest map then tells whether that was truncated.

@@ -27,7 +27,7 @@ use etg_core::{Extent, FileId, FileMap, KnownFile, Sample, StreamState, Usage};
 use etg_span::Format;
 use tokio::time::Instant;
 
-pub use self::losses::is_needed;
+pub use self::losses::{is_needed, is_passing};
 use self::placing::Newcomer;
 use super::copies::{CopyWatch, Likeness};
 use super::ending::Names;
@@ -83,8 +83,10 @@ impl<'a> Account<'a> {
     /// Follows rotations and takes in new files under a reach in time.
     pub fn in_time(&mut self, timers: &mut Timers, now: Instant) {
         self.note_holders();
-        self.settle_missing_files(timers, now);
+        let missing_since = std::mem::take(&mut timers.missing_since);
+        self.settle_missing_files(&missing_since, timers, now);
         self.settle_closed_files();
+        self.settle_passing_files(&missing_since, timers, now);
         self.settle_compressed_files();
         let mut newcomers = Vec::new();
         self.map.unread.clear();
@@ -340,7 +342,7 @@ impl<'a> Account<'a> {
             file: Some(id),
             start,
             end: None,
-            has_vanished: false,
+            ..Extent::default()
         });
         self.file_mut(id).usage = Usage::Open;
     }

@@ -69,6 +69,15 @@ impl Inventory {
         })
     }
 
+    /// As [`Self::holdings`], and those whose file begins with so long a hole that it cannot be told from one that was truncated.
+    pub fn holdings_with_holes(&self) -> impl Iterator<Item = Holding<'_>> {
+        let extents =
+            self.map().chains().flat_map(|(id, it)| it.extents.iter().map(move |it| (id, *it)));
+        extents.filter_map(|(stream, extent)| {
+            Some(Holding { stream, extent, seen: self.0.source_of(extent.file?, u64::MAX)? })
+        })
+    }
+
     /// Whether the file of `holding` must stay, if its stream is `needed_from` there on. So must one that may still be written to.
     pub fn is_needed(&self, holding: &Holding, needed_from: Offset, is_timed: bool) -> bool {
         // A cluster has yet to see a file end that is closed only here.

@@ -40,6 +40,10 @@ pub fn has_no_successor(chain: &FileChain, file: &KnownFile, listing: &Listing) 
     file.name == chain.name && !listing.entries.contains_key(&chain.name)
 }
 
+pub fn not_found() -> SourceError {
+    io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
+}
+
 impl View {
     pub fn chain(&self, stream: StreamId) -> io::Result<&FileChain> {
         Ok(self.map.streams.get(stream.index()).ok_or(io::ErrorKind::NotFound)?)
@@ -84,7 +88,7 @@ impl View {
         if chain.has_rotated() && !is_away || self.found.truncated.contains_key(&id) {
             return Change::Vanished.into();
         }
-        io::Error::new(io::ErrorKind::NotFound, "no such file is in the folder").into()
+        not_found()
     }
 
     /// The file that has this `offset` of `stream`, and its length.

@@ -1,16 +1,17 @@
 //! Records what may have been destroyed unread, under a reach in time: by a truncation, a deletion or a compression.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use etg_core::{Extent, FileId, KnownFile, Sample, StreamState, Usage};
+use etg_core::{Extent, FileId, FileMap, KnownFile, Sample, StreamState, Usage};
 use tokio::time::Instant;
 
 use super::{Account, Timers};
 use crate::files::content::padding;
 use crate::files::facts::Seen;
-use crate::files::naming::{in_transit, is_compressed, uncompressed};
-use crate::files::recognising::{Holder, Other};
+use crate::files::listing::Listing;
+use crate::files::naming::{Naming, in_transit, is_compressed, uncompressed};
+use crate::files::recognising::{Holder, Other, is_live};
 use crate::stream_file::tail;
 
 /// Files that come and go, as those of a pattern do, are mostly gone for good. One that is needed is awaited for this long.
@@ -23,10 +24,25 @@ pub fn is_needed(file: &KnownFile, extent: &Extent, progress: &StreamState) -> b
     progress.needed_from.max(extent.offset) < progress.claimed().max(unreported)
 }
 
+/// Whether a missing file that had this `name` is one of a pattern that comes and goes, and was not rotated or compressed.
+pub fn is_passing(naming: &Naming, map: &FileMap, listing: &Listing, name: &str) -> bool {
+    naming.pattern().is_some()
+        && is_live(naming, map, listing, name)
+        && !may_be_compressed(listing, name)
+}
+
+fn may_be_compressed(listing: &Listing, name: &str) -> bool {
+    listing.family(name).any(|it| is_compressed(&it.name))
+}
+
 impl Account<'_> {
     /// Closes each open extent whose file was truncated, or is gone and not awaited.
-    pub(super) fn settle_missing_files(&mut self, timers: &mut Timers, now: Instant) {
-        let earlier = std::mem::take(&mut timers.missing_since);
+    pub(super) fn settle_missing_files(
+        &mut self,
+        earlier: &BTreeMap<FileId, Instant>,
+        timers: &mut Timers,
+        now: Instant,
+    ) {
         for stream in 0..self.map.streams.len() {
             let Some((extent, id)) = self.map.streams[stream].open_extent() else { continue };
             let (name, progress) = (&self.stored.files[&id].name, self.progress(stream));
@@ -43,11 +59,69 @@ impl Account<'_> {
                     }
                     loss = loss.or(is_needed.then_some("has vanished while it was needed"));
                     self.close_vanished(stream, extent, id);
+                    let has_waited = now - since >= PASSING_FILE_WAIT_MAX;
+                    self.map.streams[stream]
+                        .extents
+                        .last_mut()
+                        .expect("it was closed")
+                        .is_lost_for_good = self.is_lost_for_good(&extent, id, has_waited);
                 }
             }
             if let Some(loss) = loss {
                 self.mark_loss_in(stream, format!("{name} {loss}"));
             }
+        }
+    }
+
+    /// Whether the bytes of an open `extent` are lost for good, whose file `id` is truncated, or missing after one `has_waited` for it.
+    fn is_lost_for_good(&self, extent: &Extent, id: FileId, has_waited: bool) -> bool {
+        let (naming, name) = (self.names.naming, &self.stored.files[&id].name);
+        match (self.found.truncated.contains_key(&id), self.found.remnants.get(&id)) {
+            // A gap takes whole blocks, so the copy must have no line of this extent.
+            (true, Some(copy)) => {
+                copy.facts.end.as_ref().is_some_and(|it| it.whole <= extent.start)
+            }
+            (true, None) => naming.pattern().is_some() && !may_be_compressed(self.listing(), name),
+            (false, Some(_)) => false,
+            (false, None) => has_waited && is_passing(naming, self.stored, self.listing(), name),
+        }
+    }
+
+    /// Notes which closed extents of [passing](is_passing) files are lost for good. A file is closed when it is idle, and another
+    /// needs its stream.
+    pub(super) fn settle_passing_files(
+        &mut self,
+        earlier: &BTreeMap<FileId, Instant>,
+        timers: &mut Timers,
+        now: Instant,
+    ) {
+        let (naming, listing, mut lost) = (self.names.naming, self.listing(), Vec::new());
+        for (stream, chain) in self.map.streams.iter_mut().enumerate() {
+            let needed_from = self.progress.get(stream).map_or(0, |it| it.needed_from);
+            for extent in chain.extents.iter_mut().rev() {
+                let Some((id, next)) = extent.file.zip(extent.next_offset()) else { continue };
+                if next <= needed_from {
+                    break;
+                } else if self.found.holders.contains_key(&id) {
+                    extent.is_lost_for_good = false;
+                } else if !extent.is_lost_for_good
+                    && !self.found.remnants.contains_key(&id)
+                    && is_passing(naming, self.stored, listing, &self.map.files[&id].name)
+                {
+                    let since = *timers
+                        .missing_since
+                        .entry(id)
+                        .or_insert(earlier.get(&id).copied().unwrap_or(now));
+                    extent.is_lost_for_good = now - since >= PASSING_FILE_WAIT_MAX;
+                    let has_needed_bytes = needed_from < next - FileMap::STRIDE;
+                    if extent.is_lost_for_good && has_needed_bytes && !extent.has_vanished {
+                        lost.push(self.map.files[&id].name.clone());
+                    }
+                }
+            }
+        }
+        for name in lost {
+            self.mark_loss(&name, format!("{name} has vanished while it was needed"));
         }
     }
 
@@ -216,7 +290,7 @@ impl Account<'_> {
         let chain = &mut self.map.streams[stream];
         let offset = chain.next_offset().expect("the last extent is closed");
         let end = Some(padding(self.format).len() as u64);
-        chain.extents.push(Extent { offset, file: None, start: 0, end, has_vanished: false });
+        chain.extents.push(Extent { offset, end, ..Extent::default() });
         self.losses.push((chain.name.clone(), loss));
     }
 }
