@@ -11,7 +11,8 @@ SR2: with `--start-at-end`, one producer was 15,000 lines behind at the start. O
 Trimmed partitions were aligned ([CO5](co5-uneven-retention-breaks-the-reach.md)), but only if their ends were over a reach apart, and a failure to align them was only a warning, which advised `--start-at-end`.
 
 **Fix.** One alignment serves all three (`etg/src/first_positions`). It lines up the records that are left, and adds those that the store skips. For files these are the rotated ones, whose lines it counts.
-The traces are now asked whenever two readings disagree. If they show nothing and the ends do not bear the guess out, the store is refused with the cause. So is one whose skipped lines cannot be counted.
+The traces are now asked whenever two readings disagree. If they show nothing and the ends do not bear the guess out, the store is refused with the cause. So is one whose skipped lines cannot be counted, or that would make a stream of `a.1.log`.
+A reading was first judged by how many traces lay anywhere in the records that it pointed to, which let one pass that was seven reaches off. Now each trace must lie within the reach.
 The manifest has the files' first positions, and the traces that may have spans in the skipped files are marked.
 
 **Options that were not taken.** These were rejected on paper.
@@ -22,7 +23,7 @@ The manifest has the files' first positions, and the traces that may have spans 
 
 **Cost.** Making such a store reads the rotated and live files up to six times. Some starts that were accepted are now refused, and need `--reach-time`.
 
-**What remains.** A sample bounds a shift only to within the reach that its traces leave unused. Rotated files that were all deleted leave no sign. One that matches the pattern is a stream of its own, which begins at 0, and so does a partition that is added later.
+**What remains.** A sample bounds a shift only to within the reach that its traces leave unused. Rotated files that were all deleted leave no sign. One that is named like a further writer, as `web-1.log` is, begins at 0 as a stream of its own, and so does a partition that is added later.
 [A stream that is opened again](us1-lines-after-the-end-are-skipped.md) and [a change of policies](po6-new-policies-judge-old-traces.md) are as before.
 
 **Tests.** `program`'s `level_streams::`, and the last three of `kafka::retention::`.

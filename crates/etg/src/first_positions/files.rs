@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use etg_source::{hole_bytes, rank_in, uncompressed};
+use etg_source::{hole_bytes, rank_in, rotated_from, uncompressed};
 use etg_span::{Format, otlp};
 use etg_store::Manifest;
 use etg_stream::Position;
@@ -19,6 +19,7 @@ const HEAD_BYTES: u64 = 64 << 10;
 /// The [first positions](Manifest::first_file_positions) of a new store with this `manifest` and `reach`, whose files are in `folder`.
 pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Result<Vec<Position>> {
     let (names, format) = (&manifest.streams, manifest.input);
+    check_no_stream_is_rotated(folder, manifest, reach)?;
     let histories = History::of_all(folder, names)?;
     if histories.iter().all(|it| it.paths.len() == 1 && !it.has_unreadable_start) {
         return Ok(Vec::new());
@@ -48,6 +49,27 @@ pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Res
     let shifts = align(&past, &readings, (names, reach)).await?;
     ensure!(History::of_all(folder, names)? == histories, "a file was rotated just now");
     Ok(positions_after(&shifts, skipped.into_iter()))
+}
+
+/// Fails if a rotated file such as `a.1.log` is a stream of its own, so that it and `a.log` would both begin at position 0. That does no
+/// harm if there are only the files of one name, and the old ones are shorter than the `reach`.
+fn check_no_stream_is_rotated(folder: &Path, manifest: &Manifest, reach: u64) -> Result<()> {
+    let names = &manifest.streams;
+    for (name, live) in names.iter().filter_map(|it| Some((it, original_of(it, names)?))) {
+        let count = count_records(&folder.join(name), manifest.input)?;
+        let is_alone = names.iter().all(|it| rank_in(live, it).is_some());
+        ensure!(count == 0 || is_alone && count <= reach, "{name} is an earlier part of {live}");
+    }
+    Ok(())
+}
+
+/// The stream of which `name` is plainly a rotation, by a number after a dot or by a date. `web-1.log` may be written beside `web.log`.
+fn original_of<'a>(name: &str, streams: &'a [String]) -> Option<&'a String> {
+    let (original, _) = rotated_from(name, |it| streams.iter().any(|stream| stream == it))?;
+    let stem = original.rsplit_once('.').map_or(&*original, |it| it.0);
+    let suffix = name.strip_prefix(stem)?;
+    let is_dated = suffix[1..].starts_with("20") && name.len() > original.len() + "20250131".len();
+    streams.iter().find(|it| **it == original).filter(|_| suffix.starts_with('.') || is_dated)
 }
 
 /// The files of one stream.

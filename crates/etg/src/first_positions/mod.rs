@@ -18,7 +18,7 @@ mod topic;
 
 use std::ops::Range;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use etg_stream::Position;
 
 pub use self::files::of_files;
@@ -116,35 +116,37 @@ impl<P: Past> Search<'_, P> {
         (guess, others, by_ends): (i64, &[i64], i64),
         may_read_all: bool,
     ) -> Result<Option<i64>> {
-        let mut best = (self.near(places, guess).await?, guess);
-        for &shift in others {
-            let found = self.near(places, shift).await?;
-            let is_closer = found.shift_to(self.wanted).is_some_and(|usual| {
-                CLOSER_FACTOR * usual.abs_diff(shift) < usual.abs_diff(best.1)
-            });
-            if found.len() > best.0.len() || found.len() == best.0.len() && is_closer {
-                best = (found, shift);
+        let mut trials = Vec::new();
+        for &shift in [guess].iter().chain(others).chain([&by_ends]) {
+            trials.push((self.near(places, shift).await?, shift));
+        }
+        let fullest = trials.iter().map(|it| &it.0).max_by_key(|it| it.len());
+        let usual = match fullest.filter(|it| it.len() > 0) {
+            Some(found) => found.shift_to(self.wanted),
+            None if may_read_all => {
+                let anywhere = self.read(0..self.length).await?;
+                let usual = anywhere.shift_to(self.wanted);
+                ensure!(usual.is_some() || anywhere.len() == 0, "their offsets do not count lines");
+                usual
+            }
+            None => None,
+        };
+        if let Some(shift) = usual {
+            trials.push((self.near(places, shift).await?, shift));
+        }
+        let (mut most, mut best) = (0, guess);
+        for (found, shift) in trials {
+            let count = found.count_within(self.wanted, shift, self.reach);
+            let is_closer = others.contains(&shift)
+                && usual.is_some_and(|it| CLOSER_FACTOR * it.abs_diff(shift) < it.abs_diff(best));
+            if count > most || count == most && is_closer {
+                (most, best) = (count, shift);
             }
         }
-        let found = self.near(places, by_ends).await?;
-        best = if found.len() > best.0.len() { (found, by_ends) } else { best };
-        let mut usual = best.0.shift_to(self.wanted);
-        if best.0.len() == 0 && may_read_all {
-            let anywhere = self.read(0..self.length).await?;
-            usual = anywhere.shift_to(self.wanted);
-            anyhow::ensure!(
-                usual.is_some() || anywhere.len() == 0,
-                "their offsets do not count lines"
-            );
-        }
-        if let Some(shift) = usual {
-            let found = self.near(places, shift).await?;
-            best = if found.len() > best.0.len() { (found, shift) } else { best };
-        }
-        Ok((best.0.len() > 0).then_some(best.1))
+        Ok((most > 0).then_some(best))
     }
 
-    /// The traces that lie within a reach of the anchor's `places`, if the stream has this `shift`.
+    /// The traces that lie within a reach of any of the anchor's `places`, if the stream has this `shift`.
     async fn near(&self, places: &Range<u64>, shift: i64) -> Result<Sample> {
         let at = |place: u64, slack: i64| place.saturating_add_signed(slack.saturating_sub(shift));
         let reach = i64::try_from(self.reach).unwrap_or(i64::MAX);

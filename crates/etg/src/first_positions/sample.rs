@@ -45,10 +45,21 @@ impl Sample {
         self.places.len()
     }
 
+    /// How many of its traces lie within the `reach` of their places in `other`, which has them all, if its stream has this `shift`.
+    pub fn count_within(&self, other: &Self, shift: i64, reach: u64) -> usize {
+        match self.is_irregular || other.is_irregular {
+            true => self.len(),
+            false => self.shifts_to(other).filter(|it| it.abs_diff(shift) <= reach).count(),
+        }
+    }
+
+    fn shifts_to(&self, other: &Self) -> impl Iterator<Item = i64> {
+        self.places.iter().map(|(id, &place)| other.places[id] as i64 - place as i64)
+    }
+
     /// By how many places its traces usually lie further on in `other`, which has them all, if that can be told.
     pub fn shift_to(&self, other: &Self) -> Option<i64> {
-        let shifts = self.places.iter().map(|(id, &place)| other.places[id] as i64 - place as i64);
-        let mut shifts = Vec::from_iter(shifts);
+        let mut shifts = Vec::from_iter(self.shifts_to(other));
         shifts.sort_unstable();
         shifts.get(shifts.len() / 2).copied().filter(|_| !self.is_irregular && !other.is_irregular)
     }

@@ -73,3 +73,16 @@ fn a_store_is_refused_if_nothing_shows_how_its_streams_line_up() {
     assert!(complaint.contains("the start of s00.log was freed"), "{complaint}");
     world.up("--collectors 2 --reach-time 1s").succeeds();
 }
+
+#[test]
+fn so_is_one_in_which_a_rotated_file_would_be_a_stream_of_its_own() {
+    for name in ["s00.1.log", "s00-2025-01-31T10-00-00.000.log"] {
+        let world = world_with([&[(name, 0..50)], &[("s01.log", 0..50)]]);
+        let complaint = world.up(FLAGS).fails();
+        assert!(
+            complaint.contains(&format!("{name} is an earlier part of s00.log")),
+            "{complaint}"
+        );
+    }
+    world_with([&[("s00-1.log", 0..50)], &[("s01.log", 0..50)]]).run(FLAGS);
+}
