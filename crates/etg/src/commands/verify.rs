@@ -11,7 +11,10 @@ use etg_core::Gaps;
 use etg_kafka::{Clients, Edge};
 use etg_log::{Log, LogSource};
 use etg_reference::{Expected, Flaw, Report, Rules};
-use etg_source::{Change, Ending, Filled, Inventory, More, RecordFile, SourceError, open_one};
+use etg_source::{
+    Change, Ending, Filled, Holding, Inventory, LENGTH_ZEROS_MAX, More, RecordFile, SourceError,
+    open_one,
+};
 use etg_span::Format;
 use etg_status::words::several;
 use etg_store::{Manifest, Output, Sections, Store, StoredPlan};
@@ -204,12 +207,12 @@ async fn read_streams(
             if files.map().has_rotated(manifest.streams.len()) || manifest.pattern.is_some() {
                 let copy = copy_extents(
                     &files,
-                    &gaps,
+                    (&gaps, manifest.input),
                     store.latest_plan().await?.filter(|_| is_finished),
                 )?;
                 return Ok((
                     Expected::from_streams_of(input, copy.path(), rules)?,
-                    !files.is_whole(),
+                    !files.is_whole() || files.holdings().any(|it| freed_within(&it).is_some()),
                 ));
             }
             let is_trimmed = has_freed_start(folder, manifest)?;
@@ -239,9 +242,18 @@ async fn read_streams(
     })
 }
 
+/// How many bytes at the start of the file of `holding` were freed, if some of them were the extent's.
+fn freed_within(holding: &Holding) -> Option<u64> {
+    freed_bytes(holding.path()).filter(|&it| it > holding.extent.start + LENGTH_ZEROS_MAX)
+}
+
 /// A folder with a `*.log` file for each extent of the `files`, in their order, up to the `last` plan and without the `gaps`. One
 /// that is a whole file is only linked.
-fn copy_extents(files: &Inventory, gaps: &Gaps, last: Option<StoredPlan>) -> Result<TempDir> {
+fn copy_extents(
+    files: &Inventory,
+    (gaps, format): (&Gaps, Format),
+    last: Option<StoredPlan>,
+) -> Result<TempDir> {
     let folder = TempDir::new()?;
     File::create(folder.path().join("empty.log"))?;
     for holding in files.holdings() {
@@ -250,7 +262,12 @@ fn copy_extents(files: &Inventory, gaps: &Gaps, last: Option<StoredPlan>) -> Res
             .as_ref()
             .map(|it| it.streams.get(stream.index()).map_or(0, |it| it.indexed.offset));
         let end = extent.offset_of(holding.bytes().end).min(until.unwrap_or(Offset::MAX));
-        for offsets in gaps.outside(stream, extent.offset..end) {
+        let first = match freed_within(&holding) {
+            Some(freed) => first_boundary(holding.path(), format, freed)?
+                .map_or(end, |it| extent.offset_of(it)),
+            None => extent.offset,
+        };
+        for offsets in gaps.outside(stream, first..end) {
             let path = folder.path().join(format!("{:010}-{:020}.log", stream.0, offsets.start));
             let (mut file, start) = (File::open(holding.path())?, extent.byte_at(offsets.start));
             if (start, extent.byte_at(offsets.end)) == (0, file.metadata()?.len()) {

@@ -4,14 +4,11 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use etg_core::{Extent, Gap, WindowId};
-use etg_source::{
-    Files, LENGTH_ZEROS_MAX, RecordFile, SourceError, StreamFile, TAIL_CHECKSUM_BYTES,
-    check_cursor, hole_bytes,
-};
+use etg_source::{LENGTH_ZEROS_MAX, RecordFile, StreamFile, TAIL_CHECKSUM_BYTES, hole_bytes};
 use etg_span::Format;
 use etg_store::{ProposedGap, StoredPlan};
 use etg_stream::{Cursor, Offset, StreamId};
@@ -19,17 +16,55 @@ use etg_stream::{Cursor, Offset, StreamId};
 use super::Search;
 use crate::terminal::say;
 
+/// An extent whose file begins with a hole.
+struct FreedStart {
+    stream: StreamId,
+    extent: Extent,
+    path: PathBuf,
+    /// The length of the hole.
+    bytes: u64,
+}
+
+impl FreedStart {
+    fn has(&self, cursor: &Cursor) -> bool {
+        let Self { extent, .. } = self;
+        (extent.offset..extent.next_offset().unwrap_or(Offset::MAX)).contains(&cursor.offset)
+    }
+
+    /// No cursor from this offset on has a checksum of freed bytes.
+    fn intact_from(&self) -> Offset {
+        self.extent.offset_of(self.bytes + TAIL_CHECKSUM_BYTES as u64)
+    }
+}
+
 impl Search {
+    async fn freed_starts(&self) -> Result<Vec<FreedStart>> {
+        let Some((folder, files)) = self.folder().zip(self.files()?) else { return Ok(Vec::new()) };
+        let unrotated = self.unrotated_streams().await?;
+        let mut extents = Vec::from_iter(
+            unrotated.iter().map(|&(stream, name)| (stream, Extent::default(), folder.join(name))),
+        );
+        // A folder that cannot be examined has nothing that is sure to be gone.
+        if let Ok(inventory) = files.stored_inventory().await {
+            let holdings = inventory.holdings_with_holes();
+            let rotated = holdings.filter(|it| unrotated.iter().all(|other| other.0 != it.stream));
+            extents.extend(rotated.map(|it| (it.stream, it.extent, it.path().into())));
+        }
+        let freed = extents.into_iter().filter_map(|(stream, extent, path)| {
+            let bytes = freed_bytes(&path).filter(|&it| it > extent.start + LENGTH_ZEROS_MAX)?;
+            Some(FreedStart { stream, extent, path, bytes })
+        });
+        Ok(freed.collect())
+    }
+
     /// The gap that lets a cluster which starts over pass the freed starts of the files, unless it can do so already.
     pub(super) async fn gap_for_freed_starts(&self) -> Result<Option<Gap>> {
-        let (Some(folder), manifest) = (self.folder(), &self.manifest) else { return Ok(None) };
-        let (accepted, mut gap) = (self.store.gaps(manifest).await?, Gap::default());
-        for (stream, name) in self.unrotated_streams().await? {
-            let path = folder.join(name);
-            let Some(freed) = freed_bytes(&path) else { continue };
-            let cursor = self.cursor_after(folder, stream, freed)?;
-            if accepted.cursor_at(stream, accepted.resume_at(stream)) != cursor {
-                gap.lost.push((stream, 0..cursor.offset));
+        let (accepted, mut gap) = (self.store.gaps(&self.manifest).await?, Gap::default());
+        for freed in self.freed_starts().await? {
+            let (stream, start) = (freed.stream, freed.extent.offset);
+            let cursor = self.cursor_after(&freed, freed.bytes)?;
+            if accepted.cursor_at(stream, accepted.skip(stream, start)) != cursor {
+                gap.lost.push((stream, start..cursor.offset));
                 gap.resumes_at.push((stream, cursor));
             }
         }
@@ -37,7 +72,7 @@ impl Search {
     }
 
     /// Gives up the freed starts that the plans still need, as they may after a rewind or in a restored copy of the store.
-    pub(super) async fn give_up_freed_starts(&self, folder: &Path) -> Result<bool> {
+    pub(super) async fn give_up_freed_starts(&self) -> Result<bool> {
         let Self { store, manifest, .. } = self;
         let (Some(oldest), Some(latest)) =
             (self.oldest_unfinished().await?, store.latest_plan().await?)
@@ -48,31 +83,33 @@ impl Search {
             // There can be no gap. The windows that need what is freed are given up instead.
             return self.check_lines_go_on_from(&latest).await.map(|()| false);
         }
-        let mut resumes_at = Vec::new();
-        for (stream, name) in self.unrotated_streams().await? {
-            let Some(freed) = freed_bytes(&folder.join(name)) else { continue };
-            if freed + TAIL_CHECKSUM_BYTES as u64
-                <= oldest.streams[stream.index()].needed_from.offset
-            {
+        let (mut missing, mut resumes_at) = (Vec::new(), Vec::new());
+        for freed in self.freed_starts().await? {
+            let stream = freed.stream;
+            let Some(planned) = oldest.streams.get(stream.index()) else { continue };
+            if freed.intact_from() <= planned.needed_from.offset {
                 continue;
             }
-            let cursors = self.needed_cursors(stream, &oldest, &latest).await?;
+            let mut cursors = self.needed_cursors(stream, &oldest, &latest).await?;
+            cursors.retain(|it| freed.has(it));
             let mut broken = 0;
-            while broken < cursors.len() && self.is_freed(folder, stream, cursors[broken]).await? {
+            while broken < cursors.len() && self.is_freed(&freed, cursors[broken]).await? {
                 broken += 1;
             }
-            match cursors.get(broken) {
-                _ if broken == 0 => {}
-                Some(&intact) => resumes_at.push((stream, intact)),
+            let cursor = match cursors.get(broken) {
+                _ if broken == 0 => continue,
+                Some(&intact) => intact,
+                None if let Some(next) = freed.extent.next_offset() => Cursor::at(next),
                 // The cursor of the newest plan must lie within the gap, as its checksum is no longer the file's.
                 None => {
-                    let beyond = freed.max(cursors[broken - 1].offset + 1 + LENGTH_ZEROS_MAX);
-                    resumes_at.push((stream, self.cursor_after(folder, stream, beyond)?));
+                    let last = freed.extent.byte_at(cursors[broken - 1].offset);
+                    self.cursor_after(&freed, freed.bytes.max(last + 1 + LENGTH_ZEROS_MAX))?
                 }
-            }
+            };
+            missing.push((stream, freed.extent.offset..cursor.offset));
+            resumes_at.push((stream, cursor));
         }
-        let missing = resumes_at.iter().map(|&(stream, cursor)| (stream, 0..cursor.offset));
-        let proposed = store.propose_gap(manifest, Vec::from_iter(missing)).await?;
+        let proposed = store.propose_gap(manifest, missing).await?;
         let Some(ProposedGap { gap, needed }) = proposed else { return Ok(false) };
         for (stream, range) in needed {
             say!(
@@ -91,10 +128,12 @@ impl Search {
 
     /// Fails if the reach is in lines, and a file is freed beyond the place up to which `plan` has counted them.
     pub(super) async fn check_lines_go_on_from(&self, plan: &StoredPlan) -> Result<()> {
-        let Some(folder) = self.folder() else { return Ok(()) };
-        for (stream, _) in self.unrotated_streams().await? {
-            if self.is_freed(folder, stream, plan.streams[stream.index()].indexed).await? {
-                self.check_has_reach_in_time(stream)?;
+        for freed in self.freed_starts().await? {
+            let indexed = plan.streams.get(freed.stream.index()).map(|it| it.indexed);
+            if let Some(indexed) = indexed.filter(|it| freed.has(it))
+                && self.is_freed(&freed, indexed).await?
+            {
+                self.check_has_reach_in_time(freed.stream)?;
             }
         }
         Ok(())
@@ -134,30 +173,32 @@ impl Search {
 
     /// Whether the freed start of the file has reached `cursor`, or the bytes of its checksum. The number of zeros cannot tell, as
     /// the first bytes that were kept may be zeros too.
-    async fn is_freed(&self, folder: &Path, stream: StreamId, cursor: Cursor) -> Result<bool> {
-        let freed = freed_bytes(&folder.join(self.manifest.stream_name(stream)));
-        if freed.is_none_or(|it| it + TAIL_CHECKSUM_BYTES as u64 <= cursor.offset) {
+    async fn is_freed(&self, freed: &FreedStart, cursor: Cursor) -> Result<bool> {
+        if freed.intact_from() <= cursor.offset {
             return Ok(false);
         }
-        let files = Files::new(folder, &self.manifest.streams, false);
-        match check_cursor(&files, stream, cursor).await {
+        let FreedStart { extent, path, .. } = freed;
+        match (StreamFile { file: File::open(path)?, extent: *extent }).cursor_at(cursor.offset) {
             // A cursor at the very start has no checksum.
-            Ok(()) => Ok(cursor.offset == 0),
-            Err(SourceError::Changed(_)) => Ok(true),
+            Ok(found) => Ok(cursor.offset == extent.offset || cursor.check != found.check),
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(true),
             Err(error) => Err(error.into()),
         }
     }
 
-    /// The cursor at the first line or record that is sure to start after so many `freed` bytes.
-    fn cursor_after(&self, folder: &Path, stream: StreamId, freed: u64) -> Result<Cursor> {
+    /// The cursor at the first line or record that is sure to start after so many `bytes` of the file that is `freed`.
+    fn cursor_after(&self, freed: &FreedStart, bytes: u64) -> Result<Cursor> {
+        let FreedStart { stream, extent, ref path, .. } = *freed;
         self.check_has_reach_in_time(stream)?;
-        let (manifest, name) = (&self.manifest, self.manifest.stream_name(stream));
-        let offset =
-            first_boundary(&folder.join(&name), manifest.input, freed)?.with_context(|| {
-                format!("the start of stream {name} was freed, and nothing whole follows it yet")
-            })?;
-        let (file, extent) = (File::open(folder.join(&name))?, Extent::default());
-        Ok(StreamFile { file, extent }.cursor_at(offset)?)
+        let byte = first_boundary(path, self.manifest.input, bytes)?;
+        if let Some(next) = extent.next_offset().filter(|_| byte.is_none() || byte >= extent.end) {
+            return Ok(Cursor::at(next));
+        }
+        let byte = byte.with_context(|| {
+            let name = self.manifest.stream_name(stream);
+            format!("the start of stream {name} was freed, and nothing whole follows it yet")
+        })?;
+        Ok(StreamFile { file: File::open(path)?, extent }.cursor_at(extent.offset_of(byte))?)
     }
 }
 

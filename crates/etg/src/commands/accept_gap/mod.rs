@@ -114,9 +114,9 @@ async fn search_all(search: &Search) -> Result<()> {
     let has_gap = match (&search.args.streams.source, search.manifest.log) {
         (_, Some(origin)) => search.give_up_segments(origin).await? || search.unpin_log().await?,
         (Some(Source::Topic(address)), None) => search.give_up_records(address).await?,
-        (Some(Source::Folder(folder)), None) => {
+        (Some(Source::Folder(_)), None) => {
             search.give_up_vanished_files().await?
-                || search.give_up_freed_starts(folder).await?
+                || search.give_up_freed_starts().await?
                 || search.give_up_tears().await?
         }
         _ => false,
@@ -173,7 +173,7 @@ impl Search {
         self.folder().map(|it| files_of(it, &self.store, &self.manifest, true)).transpose()
     }
 
-    /// The name of each stream that is still just the file of that name. Only the start of such a file is freed.
+    /// The name of each stream that is still just the file of that name.
     async fn unrotated_streams(&self) -> Result<Vec<(StreamId, &String)>> {
         let map = self.store.file_map(0).await?.unwrap_or_default();
         let streams = (0..).map(StreamId).zip(&self.manifest.streams);
