@@ -4,7 +4,8 @@ senders=   collectors (real ones behind HAProxy, both configured as in deploy/se
 faults=    the kinds of fault, with commas between them
 flaky=     the share of the bucket's requests that fail, lose their reply or land late
 load=      so many healthy spans a second go through the Collectors too
-release=   that release runs alone on a fifth machine at first. The others join after 15 s, and it is stopped 25 s later
+release=   that release runs alone on a fifth machine at first. The others join after 15 s. After 25 s more it is stopped,
+           and `etg upgrade` is run
 """
 
 import subprocess
@@ -13,7 +14,7 @@ import time
 from connectors.common import CONTROL, HOME, Backend, logged
 from faults import RELEASE
 from fleet import Queue, Traffic
-from harness import CACHE, background, give_up, now, option, say
+from harness import CACHE, ETG, background, give_up, now, option, say, until
 from joined import STORE, Machine, chaos, note_ended, start_bucket, start_collectors, start_load
 from network import HUB
 from record import Record
@@ -45,6 +46,8 @@ if RELEASE:
     time.sleep(25)
     say("the old release is stopped")
     old.up.terminate()
+    upgrade = [ETG, "upgrade", "--store", STORE]
+    until(lambda: subprocess.run(upgrade, check=False).returncode == 0 or time.sleep(1), 90) or give_up("the upgrade was refused")
 threads += [background(chaos, it, machines, end) for it in [machines[:2], machines[2:]] if not CONTROL]
 for thread in threads:
     thread.join()
