@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use etg_core::{Block, Counts, FileMap, Stop};
 use etg_index::{BlockIndex, Leniency, RECORD_INDEX_BYTES_MAX};
@@ -10,6 +11,7 @@ use etg_span::otlp::RECORD_BYTES_MAX;
 use etg_span::{Format, Rules, Secret};
 use etg_stream::{Cursor, Framing, Interval};
 use tokio::sync::{Mutex, MutexGuard};
+use tokio::time::Instant;
 
 use crate::byte_cache::ByteCache;
 use crate::cached_block::{CachedBlock, Chunk, check_has_more};
@@ -21,6 +23,9 @@ use crate::source::{Change, Filled, IndexedRecord, More, Reader, SourceError};
 const INDEX_BYTES_MAX: usize = 1 << 20;
 /// To use up what was already fetched, a block may grow by this much beyond its intended size.
 const BUFFERED_BYTES_MAX: usize = 5 << 19;
+/// A block also ends once it has taken this long. A call that runs out of time loses all its work, and a backlog of small segments
+/// takes a round trip for every few spans.
+const BLOCK_TIME_MAX: Duration = Duration::from_secs(4);
 /// Bytes are indexed in steps that stay in the processor's cache.
 const STEP_BYTES: usize = 128 << 10;
 /// Vectors load faster if none lies across two of these.
@@ -99,6 +104,7 @@ impl<'a, 'b> Indexer<'a, 'b> {
         error_bytes_max: usize,
     ) -> Result<(CachedBlock, Stop), SourceError> {
         self.index.limit_errors(error_bytes_max.max(LISTED_ERROR_BYTES_MIN));
+        let deadline = Instant::now() + BLOCK_TIME_MAX;
         let stop = loop {
             let wanted_bytes = bytes_max.saturating_sub(self.read_bytes() - self.unread_bytes);
             let more = self.step(STEP_BYTES.min(bytes_max), wanted_bytes).await?;
@@ -107,7 +113,8 @@ impl<'a, 'b> Indexer<'a, 'b> {
             let index_bytes = self.index.bytes() + self.index.synopsis_bytes();
             let is_full = bytes >= bytes_max
                 || index_bytes >= INDEX_BYTES_MAX
-                || errors > error_bytes_max / 2;
+                || errors > error_bytes_max / 2
+                || bytes > 0 && Instant::now() >= deadline;
             let is_overfull = bytes >= bytes_max + BUFFERED_BYTES_MAX
                 || index_bytes >= 2 * INDEX_BYTES_MAX
                 || errors > error_bytes_max / 4 * 3;

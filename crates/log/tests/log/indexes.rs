@@ -348,3 +348,45 @@ async fn check_requests_for_bodies(cache_bytes: usize) {
     let bytes = [5, 1].map(|count| Verb::Get { bytes: count * u64::from(BODY_BYTES) });
     assert_eq!(*requests.lock().unwrap(), bytes);
 }
+
+/// How long a collector lets a call take.
+const CALL_TIME: Duration = Duration::from_secs(10);
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_tiny_segments_is_indexed_in_blocks_that_each_fit_a_call() {
+    const TINY_SEGMENTS: u64 = 5_000;
+    let ((log, objects), mut rng) = (in_memory().await, Rng::with_seed(3));
+    let appender = appender(&log, 0, u64::MAX);
+    for _ in 0..TINY_SEGMENTS {
+        appender.append(request(&mut rng, 1, Compression::None)).await.unwrap();
+    }
+    let bucket = Bucket::over(&objects, |_, _| Fate::after(5 * ROUND_TRIP));
+    let (reader, rules, mut from) = (reader_of(&Log::new(bucket)), Rules::new(&[]), Cursor::at(0));
+    while from.offset < TINY_SEGMENTS {
+        let call =
+            tokio::time::timeout(CALL_TIME, index_from(&reader, from, TINY_SEGMENTS, &rules));
+        from = call.await.expect("the call has run out of time").unwrap().cached.block.end;
+    }
+}
+
+/// A link of 10 Mbit/s takes 12 s for this request.
+#[tokio::test(start_paused = true)]
+async fn a_request_that_takes_longer_to_fetch_than_a_call_may_is_indexed_in_the_end() {
+    let (log, objects) = in_memory().await;
+    let mut rng = Rng::with_seed(3);
+    let name = Vec::from_iter((0..1_500_000).map(|_| rng.alphanumeric() as u8));
+    let span = field(2, &[field(1, &[1; 16]), field(5, &name)].concat());
+    let record = field(1, &field(2, &span)).repeat(10);
+    appender(&log, 0, u64::MAX).append(compressed(&record, Compression::None)).await.unwrap();
+    let bucket = Bucket::over(&objects, |verb, _| match verb {
+        Verb::Get { bytes } => Fate::after(Duration::from_nanos(800 * bytes)),
+        _ => Fate::PASS,
+    });
+    let (reader, rules) = (reader_of(&Log::new(bucket)), Rules::new(&[]));
+    for _ in 0..10 {
+        if tokio::time::timeout(CALL_TIME, index(&reader, 1, &rules)).await.is_ok() {
+            return;
+        }
+    }
+    panic!("each call begins anew");
+}
