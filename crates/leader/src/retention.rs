@@ -10,7 +10,6 @@
 
 use std::convert::Infallible;
 use std::num::NonZero;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -103,8 +102,6 @@ pub struct Retainer {
     plans: Mutex<LruCache<u64, Arc<Plan>>>,
     swept: Mutex<LowWatermark>,
     sampled_swept: Mutex<SweptBelow>,
-    /// The largest size that the output was seen to have, up to its limit.
-    peak_bytes: AtomicU64,
     /// How the log of requests is doing, if that is on the store's disk.
     log: Mutex<LogProgress>,
     /// Notified while the disk leaves that log too little room to wait for the next regular pass.
@@ -117,14 +114,13 @@ pub struct Retainer {
 
 impl Retainer {
     pub fn new(retention: Retention) -> Self {
-        let (newest, swept, peak_bytes, log, log_is_tight) = Default::default();
+        let (newest, swept, log, log_is_tight) = Default::default();
         Self {
             retention,
             newest,
             plans: Mutex::new(LruCache::new(CACHED_PLANS)),
             swept,
             sampled_swept: Mutex::default(),
-            peak_bytes,
             log,
             log_is_tight,
             overdraft: Overdraft::new(),
@@ -371,7 +367,7 @@ impl Retainer {
     ) -> Result<Option<u64>, StoreError> {
         let Some(limit) = self.retention.bytes else { return Ok(None) };
         let within_limit = stored_bytes.min(limit);
-        let peak_bytes = self.peak_bytes.fetch_max(within_limit, Relaxed).max(within_limit);
+        let peak_bytes = store.peak_output_bytes(within_limit).await?.min(limit);
         let shortage_bytes = self.shortage_bytes(store).await?;
         let awaits_retries = self.log.lock().unwrap().awaits_retries;
         let gives_way = shortage_bytes > 0 && awaits_retries && !store.pins().await?.is_empty();
@@ -473,4 +469,28 @@ async fn last<F: Future<Output = Result<Arc<Plan>, StoreError>>>(
         }
     }
     Ok(low)
+}
+
+#[cfg(test)]
+mod peak_tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_new_leader_keeps_half_of_the_largest_size_too() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = etg_store::Location::Folder(folder.path().into()).open().unwrap().unwrap();
+        let settings = etg_core::Settings::new(etg_core::Bounds::lines(0), Vec::new());
+        store.initialise(&etg_store::Manifest::new(1, Vec::new(), settings)).await.unwrap();
+        let limit_of_a_new_leader = async |stored_bytes| {
+            let retainer = Retainer::new(Retention { bytes: Some(40_000), ..Retention::default() });
+            // No disk has room for this log.
+            retainer.leave_room_for(LogProgress { kept_bytes: 1 << 60, ..LogProgress::default() });
+            retainer.size_limit(&store, stored_bytes).await.unwrap().unwrap().min(stored_bytes)
+        };
+        let mut stored_bytes = 38_000;
+        for _ in 0..4 {
+            stored_bytes = limit_of_a_new_leader(stored_bytes).await;
+        }
+        assert!(stored_bytes >= 19_000, "only {stored_bytes} are left");
+    }
 }

@@ -23,9 +23,10 @@ use crate::disk::Resources;
 use crate::envelope::Envelope;
 use crate::names::{EXPORTS, LOW_WATERMARKS, WINDOWS};
 use crate::tables::TABLES;
-use crate::{Store, StoreError};
+use crate::{Disk, Store, StoreError};
 
 const ROOM: &str = "room";
+const PEAK: &str = "peak";
 const OWN_FOLDERS: &str = "own-folders";
 /// The unit of `st_blocks`.
 const BLOCK_BYTES: u64 = 512;
@@ -40,7 +41,27 @@ struct Room {
     total_bytes: u64,
 }
 
+/// The largest size that the output has had on a disk of `total_bytes`.
+#[derive(Serialize, Deserialize)]
+struct Peak {
+    bytes: u64,
+    total_bytes: u64,
+}
+
 impl Store {
+    /// The largest size that the output has had on the store's disk, which is `bytes` at least. Retention keeps half of that whatever
+    /// the shortage, so it must outlive a leader. It is recorded only once it has grown by a sixteenth.
+    pub async fn peak_output_bytes(&self, bytes: u64) -> Result<u64, StoreError> {
+        let Some(Disk { total_bytes, .. }) = self.disk().await? else { return Ok(bytes) };
+        let recorded = self.get_if_intact::<Peak>(&PEAK.into()).await?;
+        let recorded = recorded.filter(|it| it.total_bytes == total_bytes).map_or(0, |it| it.bytes);
+        if bytes > recorded + recorded / 16 {
+            // A disk that is full must not keep retention from making room.
+            _ = self.replace(&PEAK.into(), &Envelope::of_json(&Peak { bytes, total_bytes })).await;
+        }
+        Ok(bytes.max(recorded))
+    }
+
     /// Records that `folder` holds data of `etg` alone, such as the log's segments or the page's index. It counts
     /// only if the leader finds it on the store's disk.
     pub async fn add_own_folder(&self, folder: &std::path::Path) -> Result<(), StoreError> {
@@ -53,7 +74,7 @@ impl Store {
         self.replace(&name, &Envelope::of_json(&text)).await
     }
 
-    /// How much of [`Disk::shortage_bytes`](crate::Disk::shortage_bytes) `etg` has caused itself, if `set_aside_bytes` more are to stay free. This visits all of its files.
+    /// How much of [`Disk::shortage_bytes`] `etg` has caused itself, if `set_aside_bytes` more are to stay free. This visits all of its files.
     ///
     /// Call it now and then while there is no shortage too, so that the room is recorded.
     pub async fn own_shortage_bytes(&self, set_aside_bytes: u64) -> Result<u64, StoreError> {
