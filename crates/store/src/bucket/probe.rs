@@ -54,6 +54,13 @@ impl Store {
         }
     }
 
+    /// Fails unless the store takes a write just now.
+    pub async fn check_writable(&self) -> Result<(), StoreError> {
+        let name = Path::from("probes/writable");
+        self.replace(&name, &crate::envelope::Envelope::of_json(&())).await?;
+        self.delete(&name).await
+    }
+
     async fn probe_with(&self, names: &[Path]) -> Result<(), StoreError> {
         // One race that the bucket has failed settles it, whatever errors the others have met.
         let races = join_all(names.iter().map(|name| self.race_for(name))).await;
