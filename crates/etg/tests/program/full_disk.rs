@@ -272,6 +272,30 @@ fn a_store_that_was_made_on_a_full_disk_keeps_its_lookback_once_there_is_room() 
     });
 }
 
+/// A budget above the limit would keep calm traffic from being trimmed before the log is full.
+#[test]
+fn room_that_the_disk_has_had_for_a_moment_does_not_stay_in_the_budget() {
+    on_a_disk_of("100m", |world, sender| {
+        let fill = || fs::write(world.path("store/other"), vec![1; 70_000_000]).unwrap();
+        fill();
+        let _up = world.up_receiving(sender, FLAGS);
+        let log = etg_store::Location::Folder(world.path("store/log"));
+        let (runtime, mut traces) = (tokio::runtime::Runtime::new().unwrap(), 1..);
+        let mut await_budget = |what, holds: fn(u64) -> bool| {
+            wait_for(what, || {
+                sender.send(&[span(traces.next()?, 1, 0, SpanKind::Server)]);
+                let reports = runtime.block_on(etg_log::Log::open(&log).ok()?.reports()).ok()?;
+                holds(reports.first()?.room.budget_bytes).then_some(())
+            })
+        };
+        await_budget("a small budget", |it| it < 8_000_000);
+        fs::remove_file(world.path("store/other")).unwrap();
+        await_budget("a larger one", |it| it > 12_000_000);
+        fill();
+        await_budget("the small one again", |it| it < 8_000_000);
+    });
+}
+
 /// Thin traffic makes small files, which use up the inodes while most of the bytes are free.
 #[test]
 fn traces_make_room_for_new_ones_if_their_own_files_use_up_the_inodes() {
