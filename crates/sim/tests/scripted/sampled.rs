@@ -90,6 +90,16 @@ fn a_trace_is_judged_again_when_a_later_span_completes_an_and() {
     assert_eq!(sampled(&script.check()), [(false, 3)]);
 }
 
+/// Only the first span is a trigger. The second ends the match of the `drop`.
+#[test]
+fn a_trace_is_judged_again_when_it_outgrows_a_drop() {
+    let roots = "{name: roots, type: ottl_condition, ottl_condition: {span: ['IsRootSpan()']}}";
+    let single = "{name: single, type: drop, drop: {drop_sub_policy: [\
+        {type: span_count, span_count: {min_spans: 1, max_spans: 1}}]}}";
+    let script = sampling(&[single, roots]).sdk_trace(&[at(1.0), at(23.0).child_of(0)]);
+    assert_eq!(sampled(&script.sdk_trace(&[at(2.0)]).true_clocks().check()), [(false, 2)]);
+}
+
 #[test]
 fn a_sampled_trace_is_as_prompt_as_an_error_trace() {
     let record = sampling(&[SLOW])

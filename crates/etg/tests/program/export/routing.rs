@@ -270,3 +270,21 @@ fn a_flood_in_staging_costs_production_no_export() {
     assert_eq!(taken["prod"].len(), 40);
     assert!((100..600).contains(&taken["staging"].len()), "{}", taken["staging"].len());
 }
+
+/// The Collector would export this trace if both spans came within its `decision_wait`.
+#[test]
+fn an_error_trace_that_outgrows_its_drop_is_exported() {
+    let (world, receiver) = (World::new(1), accepting());
+    let single = "{name: single, type: span_count, span_count: {min_spans: 1, max_spans: 1}}";
+    let policy = format!("{{name: d, type: drop, drop: {{drop_sub_policy: [{single}]}}}}");
+    fs::write(world.path("policies.yaml"), format!("policies: [{policy}]")).unwrap();
+    let mut up = world.up_live(&format!("{IN_TIME} --policies policies.yaml"));
+    send(&world, &[spans(["prod", "pay"], 1..2, 1..2, ERROR)]);
+    await_stored(&world, &mut up, "", 1);
+    send(&world, &[spans(["prod", "pay"], 1..2, 2..3, OK)]);
+    await_stored(&world, &mut up, "--late", 1);
+    world.end_streams();
+    up.succeeds();
+    otlp::export(&world, &receiver, "http", "").succeeds();
+    assert_eq!(sizes(receiver.taken()), [(1, 2)], "the drop still counts");
+}
