@@ -8,7 +8,7 @@
 
 **Cause.** A pattern must match a whole value, and was compiled with the library's defaults, in which `.` matches neither a line break nor a byte that is no UTF-8.
 
-**Fix.** In an error rule, `.` also matches a line break, and `.*` and `.+` match any bytes. The advice no longer needs `(?s)`.
+**Fix.** In an error rule, `.` also matches a line break, and bytes that are no UTF-8 count as U+FFFD, as in Go. A first form rewrote only `.*` and `.+`, and an independent check of the fix found that `[\s\S]*` still missed (FA7). The advice no longer needs `(?s)`.
 
 **Cost.** A rule with `=~` matches more values of several lines than it did, and one with `!~` fewer. `etg verify` may so disagree with what an earlier release has output.
 

@@ -13,3 +13,5 @@
 **Cost.** A store that has such a rule keeps it, with a warning. A new store needs the quotes if the rule is meant as it stands.
 
 **Test.** `another_notation_within_a_pattern_is_refused_with_a_pattern_that_means_it`.
+
+An independent check of the fix found further forms (FA7): `%ORA-00060%`, the flags `s` and `u`, and the key `security.error`, which has `uri` in it. Those are refused too.

@@ -158,7 +158,10 @@ impl Test {
             (Self::Compares(accepted, bound), _) => {
                 compared(*bound).is_some_and(|it| accepted.contains(&it))
             }
-            (Self::Matches(pattern), _) => pattern.is_match(&text),
+            (Self::Matches(pattern), _) => {
+                pattern.is_match(&text)
+                    || pattern.is_match(String::from_utf8_lossy(&text).as_bytes())
+            }
         }
     }
 }
@@ -169,11 +172,7 @@ fn whole_match(pattern: &str) -> Option<Test> {
         found.get(1).map_or(&br"\{"[..], |it| it.as_bytes()).to_vec()
     };
     let pattern = String::from_utf8(braces.replace_all(pattern.as_bytes(), escape).into()).ok()?;
-    let wildcards = regex::Regex::new(r"(\\.|\[\^?\]?(?:\\.|[^\]])*\])|\.([*+])").ok()?;
-    let any_bytes = wildcards.replace_all(&pattern, |found: &regex::Captures| {
-        found.get(2).map_or(found[0].into(), |it| format!("(?s-u:.){}", it.as_str()))
-    });
-    Regex::new(&pattern).and(Regex::new(&format!("^(?s:{any_bytes})$"))).ok().map(Test::Matches)
+    Regex::new(&pattern).and(Regex::new(&format!("^(?s:{pattern})$"))).ok().map(Test::Matches)
 }
 
 /// Without the spaces and the quotes around it.

@@ -6,6 +6,7 @@
 //! - A number is the same as an integer, a double or a string: 503, 503.0 and `"503"`.
 //! - A gRPC status is the same as a number or a name: 14 and `UNAVAILABLE`.
 
+use std::borrow::Cow;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
@@ -139,7 +140,11 @@ impl ValueTest {
                 .number()
                 .and_then(|it| it.compare(*bound))
                 .is_some_and(|it| ways.contains(&it)),
-            Self::Matches(pattern) => value.as_text(|text| pattern.is_match(text)),
+            Self::Matches(pattern) => value.as_text(|text| {
+                // A limit on a value's length may have cut a character. As in Go, that counts as U+FFFD.
+                pattern.is_match(text)
+                    || matches!(String::from_utf8_lossy(text), Cow::Owned(it) if pattern.is_match(it.as_bytes()))
+            }),
             Self::Satisfies(predicate) => predicate.holds(value),
             Self::Not(test) => !matches!(value, Attribute::Other(_)) && !test.passes(value),
             Self::Any(tests) => tests.iter().any(|test| test.passes(value)),

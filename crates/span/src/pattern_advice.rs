@@ -11,7 +11,7 @@ use regex::{Captures, Regex};
 use regex_syntax::ast::{AssertionKind, Ast, RepetitionKind};
 
 use crate::attribute::escape_braces;
-use crate::rule_advice::{is_like_sql, is_phrase, item_pattern, nodes, numbers, parsed, range};
+use crate::rule_advice::{is_phrase, item_pattern, nodes, numbers, parsed, range};
 
 /// A range of a pattern, and the text to put in its place.
 type Edit = (Range<usize>, String);
@@ -34,7 +34,7 @@ pub fn with_values_corrected(pattern: &str) -> String {
 /// `is_path`, slashes are part of its value.
 pub fn translated(pattern: &str, is_path: bool) -> String {
     static LITERAL: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"^/(\^?)((?:[^/\\]|\\.)+?)(\$?)/(g?i?m?|ig)$").expect("it is valid")
+        Regex::new(r"^/(\^?)((?:[^/\\]|\\.)+?)(\$?)/([dgimsuvy]{0,3})$").expect("it is valid")
     });
     if let Some(literal) = LITERAL.captures(pattern).filter(|_| !is_path) {
         let (_, [start, body, end, flags]) = literal.extract();
@@ -44,8 +44,16 @@ pub fn translated(pattern: &str, is_path: bool) -> String {
         return format!("{flags}{before}({body}){after}");
     }
     let (compiled, alternatives) = alternatives(pattern);
-    let is_sql = alternatives.into_iter().any(|it| is_like_sql(&compiled[it]));
+    let is_sql = alternatives.into_iter().any(|it| is_wildcard_of_sql(&compiled[it]));
     if is_sql { pattern.replace('%', ".*") } else { pattern.into() }
+}
+
+/// Whether `text` has a `%` at both ends, or at one beside a word. `100%` and `%2F` are rather texts.
+fn is_wildcard_of_sql(text: &str) -> bool {
+    static WILDCARD: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"^%.+%$|^%[A-Za-z]{3}|[A-Za-z][A-Za-z_: -]%$").expect("it is valid")
+    });
+    WILDCARD.is_match(text)
 }
 
 /// Corrects lists within brackets, and anchors that are written as for a search.
@@ -53,15 +61,6 @@ pub fn with_syntax_corrected(pattern: &str) -> String {
     let wholes = alternatives(pattern).1;
     let pattern = edited(pattern, |node, text| list_in_brackets(node, text, &wholes));
     with_open_ends(&edited(&pattern, literal_dollar))
-}
-
-/// `pattern` with a `.*` or a `.+` that also takes bytes which are no UTF-8. A limit on a value's length may cut a character.
-pub fn with_wildcards_for_any_bytes(pattern: &str) -> String {
-    edited(pattern, |node, _| {
-        let Ast::Repetition(it) = node else { return None };
-        let is_open = matches!(it.op.kind, RepetitionKind::ZeroOrMore | RepetitionKind::OneOrMore);
-        (is_open && matches!(*it.ast, Ast::Dot(_))).then(|| (place(&it.ast), "(?s-u:.)".into()))
-    })
 }
 
 /// `pattern` with the edits that `edit` proposes for its nodes, given their text. Of two that overlap, the outer one is made.

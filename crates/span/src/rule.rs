@@ -14,7 +14,6 @@ use crate::Format;
 use crate::attribute::{Attribute, AttributeTest, ValueTest, escape_braces, parse_i64};
 use crate::pattern_advice::{
     each_alternative, translated, with_syntax_corrected, with_values_corrected,
-    with_wildcards_for_any_bytes,
 };
 use crate::rule_advice::{has_open_range, pattern_for, status_class, unquoted};
 use crate::rule_statuses::Statuses;
@@ -241,9 +240,10 @@ impl Rule {
             let is_rpc_status = Key::of(self.name().as_bytes()) == Some(Key::RpcStatus);
             let meant = match operator {
                 "=" | "!=" => pattern_for(value, is_rpc_status),
-                "=~" | "!~" => {
-                    Some(translated(value, PATH_WORDS.iter().any(|it| key.contains(it))))
-                }
+                "=~" | "!~" => Some(translated(
+                    value,
+                    key.split(['.', '_', '-']).any(|it| PATH_WORDS.contains(&it)),
+                )),
                 _ => None,
             };
             let meant = meant.as_deref().map(with_values_corrected);
@@ -346,8 +346,7 @@ impl Rule {
 /// The test whether `pattern` matches all of a value. Its `.` also stands for a line break, as a message may have several lines.
 fn whole_match(pattern: &str) -> Result<ValueTest, RuleError> {
     // By itself first, because the anchors' brackets would balance those of `a)(b`.
-    let whole =
-        |_| ValueTest::pattern(&format!("^(?s:{})$", with_wildcards_for_any_bytes(pattern)));
+    let whole = |_| ValueTest::pattern(&format!("^(?s:{pattern})$"));
     ValueTest::pattern(pattern).and_then(whole).map_err(RuleError::Pattern)
 }
 
@@ -373,6 +372,7 @@ mod tests {
             |pattern, value: &[u8]| whole_match(pattern).unwrap().passes(Attribute::Text(value));
         assert!(matches("Timeout.*", b"Timeout after 3 s\n\tat Db.query"));
         assert!(matches(".+Timeout.*?", b"caf\xe9: Timeout in \xe2\x82"));
+        assert!(matches(r".{0,9}Timeout[\s\S]*", b"\xe9 Timeout \xc3"));
         assert!(matches("a.b", b"a\nb") && matches("a.b", "aéb".as_bytes()));
         assert!(!matches("a[.]*b", b"axb") && !matches(r"a\.+b", b"axb"));
     }
@@ -564,6 +564,9 @@ mod tests {
             ("a=~/Timeout/i", &["Timeout", "a timeout came"], "time"),
             ("a=~/Timeout|Reset/", &["ReadTimeout", "Reset"], "timeout"),
             ("a=~/^Timeout$/gi", &["TIMEOUT"], "ReadTimeout"),
+            ("security.error=~/denied/su", &["access denied"], "deny"),
+            ("a=~%ORA-00060%", &["got ORA-00060: deadlock"], "ORA-1"),
+            ("a=~ORA-%", &["ORA-00060"], "ORB"),
             ("a=~%Timeout%", &["Timeout", "ReadTimeoutError"], "Time"),
             ("a=~Timeout%|%Reset", &["TimeoutError", "PeerReset"], "ReadTimeout"),
             ("rpc.grpc.status_code=~[1-16]", &["1", "14", "UNAVAILABLE"], "0"),
@@ -584,7 +587,7 @@ mod tests {
             "(ab|cd)e",
             "0+1",
             "x{2,3}",
-            "/region/us",
+            "/region/eu",
             "100%",
         ] {
             assert_eq!(refusal(&format!("a=~{pattern}")), None, "{pattern}");

@@ -123,7 +123,7 @@ pub fn nodes(ast: &Ast) -> Vec<&Ast> {
 }
 
 /// Whether `item` has a wildcard of SQL's `LIKE` beside a word, as `%timeout%` and `Timeout%` do.
-pub fn is_like_sql(item: &str) -> bool {
+fn is_like_sql(item: &str) -> bool {
     let word = item.trim_matches('%');
     word != item
         && word.chars().all(|it| it.is_alphabetic() || " ._%".contains(it))
