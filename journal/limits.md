@@ -75,7 +75,6 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A sender is stuck at a failed receiver | Traces without a span from it or a missing span wait only 20 s. Its own wait only 25 s if it reaches another receiver by then, and no request is later than one retry explains. They are marked |
 | A sender that is not [steady](../crates/senders/README.md#steady-senders) is cut off from a healthy receiver | Only traces with a span from it, or a missing span, wait |
 | A steady sender's machine dies, and no receiver with it | It looks cut off. All traces wait once for two minutes, or 35 s with `--failover 10s`, and are marked for ten. Put a Collector or a proxy in front of senders that often vanish, such as phones |
-| A redacting receiver and the leader both reach a log that is kept apart, but not the store, and `etg reconfigure` reaches the store, but no assembler | To the cluster that looks like a store that is away for all. The command says that the change applies at the next start, and it does once one of the two reaches the store |
 | All clients of the only receiver vanish without closing their connections | Output stops until a request is accepted or the patience is over. A second receiver prevents that |
 | An outage of files or Kafka ended before the store's first start, or before a start that left no write and no node | It is not waited for. With `--stream-names`, a file that is missing at that start counts as an outage only from then on |
 | A Kafka producer hangs at a silent broker | It is waited for until five minutes after Kafka has dropped that broker, and the traces until then are marked. For a longer timeout, declare the excess and the producer's backoff as `--sender-retry`. A first write to that broker after then, by old metadata, is not waited for. A start waits five minutes for any dropped broker that is silent, so unregister those that are gone for good. Before Kafka 4.0, a start knows only of the dropped brokers that `--streams` names, so name them all |

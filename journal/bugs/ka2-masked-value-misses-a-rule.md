@@ -1,6 +1,6 @@
 # KA2. A masked value misses a new error rule while no leader runs
 
-**Status:** fixed, but for a cut that separates the command from the whole cluster, and the cluster from its store
+**Status:** fixed
 
 **Found by** an independent check of what [NF4](nf4-new-rule-misses-masked-values.md) had left.
 
@@ -15,8 +15,8 @@
 | Refuse whenever the store does not answer | The simplest, and it closes the remaining case. But SDKs would drop their spans in every outage of the store, which is far more common |
 | A heartbeat only while the leader cannot reach the store | It saves the writes, but a receiver that alone is cut off would always refuse |
 
-**Cost.** Two small writes a second to a log that is kept apart. As an outage of the store begins, requests wait for up to a second. With neither the store nor a leader they are refused. `etg reconfigure` takes a second longer.
+**Cost.** Two small writes a second to a log that is kept apart. As an outage of the store begins, requests wait for up to a second. With neither the store nor a leader they are refused, also after the only assembler has restarted during that outage. `etg reconfigure` takes a second longer.
 
-**What remains.** The leader and a receiver are both cut off from the store, and the command reaches the store but no assembler. It then says that the change applies at the next start. To the cluster that looks like a store that is away for all.
+**A second trigger (FA2).** An independent check of the fix cut the leader off from the store together with the receiver, and from the command too. To the cluster that looks like a store that is away for all, and to the command like a stopped cluster. So with a log that is kept apart, the command now fails if no assembler confirms new error rules. They are stored all the same. Its test is `program reconfigure::new_error_rules_for_a_log_that_is_kept_apart_are_promised_only_by_an_assembler`.
 
 **Test.** `a_receiver_knows_the_newest_revision_only_while_a_leader_announces_it` of the log.

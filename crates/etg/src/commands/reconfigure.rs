@@ -102,16 +102,22 @@ pub async fn run(args: Args) -> Result<()> {
         return Ok(());
     };
     let receivers_have_it = tokio::time::sleep(receivers_lease);
+    let is_log_apart = manifest.log.is_some_and(|it| !it.is_with_store);
     let outcome = match await_plan(&store, &observer, revision).await? {
         Some(plan) => {
             describe_adoption(&*await_times(&store, plan, &settings).await?, revision, &settings)
         }
+        // A cluster that is cut off from its store and from here goes on taking requests, and looks the same as none.
+        None if is_log_apart && !receivers_lease.is_zero() => anyhow::bail!(
+            "revision {revision} is stored, but no assembler has confirmed it. It applies once one reaches the \
+             store. Until then, a receiver that cannot reach the store may mask values by the old error rules"
+        ),
         None => {
             format!("no cluster is running, so revision {revision} applies at the next start\n")
         }
     };
     receivers_have_it.await;
-    if manifest.log.is_some_and(|it| !it.is_with_store) {
+    if is_log_apart {
         // A receiver that cannot reach the store learns of the change only from the leader, whose last heartbeat counts for one
         // lease, and can renew another.
         tokio::time::sleep(receivers_lease * 2).await;

@@ -295,3 +295,13 @@ fn a_start_with_a_new_declaration_takes_back_those_that_it_turns_off() {
     let said = String::from_utf8(world.etg("reconfigure --store store").succeeds().stdout());
     assert!(said.unwrap().contains(" --balanced --sender-patience 2h"));
 }
+
+/// Receivers that are cut off from the store together with the leader would go on masking values by the old rules.
+#[test]
+fn new_error_rules_for_a_log_that_is_kept_apart_are_promised_only_by_an_assembler() {
+    let world = World::new(0);
+    world.etg("init --store store --streams log --request-log").succeeds();
+    assert!(reconfigure(&world, "--hold 5s").contains("applies at the next start"));
+    let refusal = world.etg("reconfigure --store store --error-rule outcome=declined").fails();
+    assert!(refusal.contains("is stored, but no assembler has confirmed it"), "{refusal}");
+}
