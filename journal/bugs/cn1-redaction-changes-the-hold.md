@@ -1,6 +1,6 @@
 # CN1, CN2, CN3. Redaction changes what a trace waits for
 
-**Status:** fixed
+**Status:** fixed, but for masked peers that one place calls
 
 **Found by** an independent check of the clients and connectors.
 
@@ -17,3 +17,5 @@
 **Cost.** What was learned of masked peers is learned anew.
 
 **Tests.** `program redaction::redaction_does_not_end_the_wait_for_a_consumer`, `so_is_that_of_a_call_which_fails_by_its_attribute`, and `peers_whose_names_are_masked_are_told_apart_by_the_places_that_call_them`.
+
+**What remains (FA3).** An independent check of the fix called two masked peers from one service, with spans that are both named `POST`. They still share a lesson, so 8 of 8 traces were partial, and marked. `--redact-by-hash` keeps them apart. The receiver could add a hash of the name, but without a secret that anyone who reads the store lacks, that would give an IP address away. `masked_peers_that_one_place_calls_stay_apart` is a known failure.

@@ -121,3 +121,25 @@ mod tests {
         assert_eq!(kept, [("etg.ending", "timeout".into())]);
     }
 }
+
+#[cfg(test)]
+mod peer_tests {
+    use opentelemetry_proto::tonic::trace::v1::Span;
+    use prost::Message;
+    use serde_json::json;
+
+    use super::*;
+
+    /// One of them may always send its spans, and the other never.
+    #[test]
+    fn masked_peers_that_one_place_calls_stay_apart() {
+        let call = |host: &str| {
+            let attribute = json!({"key": "server.address", "value": {"stringValue": host}});
+            let span = json!({"traceId": "01".repeat(16), "name": "POST", "kind": 3, "attributes": [attribute]});
+            serde_json::from_value::<Span>(span).unwrap().encode_to_vec()
+        };
+        let settings = etg_span::Rules::new(&[]).into();
+        let [bank, sms] = ["bank", "sms"].map(|it| hidden(&call(it), &call("****"), &settings));
+        assert_ne!(bank, sms, "nothing tells the two apart");
+    }
+}
