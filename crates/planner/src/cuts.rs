@@ -127,6 +127,8 @@ pub struct Found<'a> {
 pub struct Schedule {
     pub interval: Duration,
     pub reach_millis: Option<u64>,
+    /// The reach that is to come into force. A shorter one does so only after a further cut is kept.
+    pub requested_reach_millis: Option<u64>,
     /// When the next held trace falls due.
     pub held_due: Option<LogicalTime>,
     /// Whether the producers may be OpenTelemetry Collectors, which back off for long after a request has timed out.
@@ -447,6 +449,7 @@ impl Cuts {
         let (blocks_max, entered_after) = schedule.unowned;
         let blocks = cut.ends.iter().zip(kept).filter(|(end, kept)| end > kept).count() as u64;
         let outage_millis = self.outage_left(Some(reach)).as_millis() as u64;
+        let reach = schedule.requested_reach_millis.map_or(reach, |it| it.min(reach));
         let wait_millis = reach.max(self.time.since(entered_after) + outage_millis);
         // A block waits for the next kept cuts too, so a wait must have room for several.
         let spacing_millis = wait_millis.saturating_mul(blocks) / blocks_max.max(4 * blocks).max(1);
@@ -522,6 +525,7 @@ mod tests {
             let schedule = Schedule {
                 interval: Duration::ZERO,
                 reach_millis: None,
+                requested_reach_millis: None,
                 held_due: None,
                 is_otlp: false,
                 is_topic: false,
@@ -545,6 +549,7 @@ mod tests {
         let schedule = Schedule {
             interval,
             reach_millis: Some(5_000),
+            requested_reach_millis: None,
             held_due: None,
             is_otlp: false,
             is_topic: false,
@@ -588,6 +593,7 @@ mod tests {
             let schedule = Schedule {
                 interval: Duration::from_millis(100),
                 reach_millis: Some(5_000),
+                requested_reach_millis: None,
                 held_due: None,
                 is_otlp: false,
                 is_topic,

@@ -305,3 +305,18 @@ fn new_error_rules_for_a_log_that_is_kept_apart_are_promised_only_by_an_assemble
     let refusal = world.etg("reconfigure --store store --error-rule outcome=declined").fails();
     assert!(refusal.contains("is stored, but no assembler has confirmed it"), "{refusal}");
 }
+
+/// `M` means months. Under such a reach, cuts are kept only hours apart.
+#[test]
+fn a_mistyped_reach_does_not_keep_its_correction_from_applying() {
+    let (world, sender) = (World::new(0), Sender::new());
+    let mut up = world.up_receiving(&sender, "--reach-time 300ms --hold 0s");
+    sender.send(&[exception(1)]);
+    reconfigure(&world, "--reach-time 600M --lookback 600M");
+    for trace in 2..=4 {
+        sender.send(&[exception(trace)]);
+        linger(1);
+    }
+    reconfigure(&world, "--reach-time 300ms --lookback 5m");
+    up.runs_until("all traces", || crate::hold::cat(&world, "").0.len() == 4);
+}
