@@ -18,17 +18,18 @@ exporters:
     force_attempt_http2: false
     retry_on_failure: &retries
       initial_interval: 200ms
-      max_interval: 1s
+      # Requests that have timed out together must rest for long enough to leave the link to each other.
+      max_interval: 4s
       max_elapsed_time: 1h # The default of --sender-patience. Raise both together.
     sending_queue: &queue
       block_on_overflow: true
       sizer: bytes
       queue_size: 268435456
       # A bucket takes about 0.3 s for each request, and only ten are in flight. Without batches, the queue would only grow.
-      # A backlog fills all ten to min_size, and they must then cross the link within the timeout, or none ever arrives. This size
-      # takes at most 15 Mbit/s, and usually 3, and carries about 17 MB/s to a bucket. On a faster link you may raise it to match.
+      # A backlog fills all ten to min_size, or to the size in which they came, and they must cross the link within the timeout.
+      # This size needs a link of 20 Mbit/s at most, and carries about 30 MB/s to such a bucket. Change it in step with the link.
       # max_size fits the smallest receiver. Do not lower it: a Collector drops any span that is larger.
-      batch: {sizer: bytes, min_size: 524288, max_size: 15728640, flush_timeout: 200ms}
+      batch: {sizer: bytes, min_size: 1048576, max_size: 15728640, flush_timeout: 200ms}
 
   otlp_grpc/etg:
     # With the chart, that name is dns:///RELEASE-receiver-pods:4317.
