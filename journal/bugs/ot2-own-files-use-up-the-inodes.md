@@ -1,6 +1,6 @@
 # OT2. `etg`'s own small files use up the inodes, and nothing is deleted
 
-**Status:** fixed
+**Status:** fixed for the output, and open for the log
 
 **Found by** an independent check of the operator's tools.
 
@@ -13,3 +13,5 @@
 **Cost.** One more field in the object `room`.
 
 **Tests.** `program full_disk::traces_make_room_for_new_ones_if_their_own_files_use_up_the_inodes`.
+
+**What remains (FA8).** The log's budget counts only bytes. On a disk of 100 MB, 45 small requests a second use up the inodes within a lookback, and the log stops. The fix would be to charge each segment an inode's share of the disk. That was not tried. `thin_traffic_does_not_fill_a_log_that_has_few_inodes` is a known failure.

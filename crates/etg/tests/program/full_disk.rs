@@ -312,6 +312,20 @@ fn traces_make_room_for_new_ones_if_their_own_files_use_up_the_inodes() {
     });
 }
 
+/// The lookback's segments alone would take more inodes than there are, so it must be shortened.
+#[test]
+fn thin_traffic_does_not_fill_a_log_that_has_few_inodes() {
+    on_a_disk_of("100m,nr_inodes=400", |world, sender| {
+        let _up = world.up_receiving(sender, &format!("{FLAGS} --lookback 10m --retain-size 1MB"));
+        sender.send(&[exception(1)]);
+        for trace in 2..=400 {
+            let is_taken = sender.try_send(&[span(trace, 1, 0, SpanKind::Server)]);
+            assert!(is_taken, "calm traffic has filled the log");
+            std::thread::sleep(std::time::Duration::from_millis(200));
+        }
+    });
+}
+
 /// The other program leaves room for a log of half the size.
 #[test]
 fn the_lookback_is_not_shortened_for_another_program() {
