@@ -23,6 +23,8 @@ sleep_until(given_up_at + PATIENCE + LOOKBACK + 70)
 if not option("control", 0):
     status = up.etg("status")[1]
     "accept-gap" in status or verdict(True, f"the log has not stayed stopped: {status}")
+    large = request([span(new_trace(), tags={"text": random.randbytes(50_000).hex()})])
+    sender.deliver(large, patience=0) and verdict(True, "the stopped log has taken a request")
     up.etg("accept-gap", "--yes")
     time.sleep(70)
 began = now()
