@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use etg_core::{BlockEntry, Gaps, Plan, Sharding, TableSummary, WindowId};
+use etg_planner::{Cause, Failure};
 use etg_rpc::protocol::CallError;
 use etg_span::{Shard, TraceKey};
 use etg_store::{
@@ -300,7 +301,7 @@ impl<'a> Table<'a> {
         let read_own = move |window: WindowId, part: Shard| async move {
             let pages = match expired.contains(&window) {
                 true => listed.of(store, window, part),
-                false => watchdog.during(open_records(assembler, window, part, from)).await?,
+                false => open_unless_awaited(assembler, plan, (window, part), from).await?,
             };
             add(window, pages).await
         };
@@ -354,6 +355,31 @@ async fn is_of_lost_windows(
     // In this order: retention and a repair delete only the parts of finished windows.
     Ok(!store.has_part(last, shard).await?
         && store.latest_plan().await?.is_some_and(|it| it.finished_below <= last))
+}
+
+/// As [`open_records`] for the table of `plan`, which is put off if the part is yet to be written. The first window of a new sharding
+/// can be asked for while earlier ones are unfinished. To wait here could take the turn of the very table that is to write that part.
+async fn open_unless_awaited<'a>(
+    assembler @ Assembler { store, watchdog, .. }: &'a Assembler,
+    plan: &Plan,
+    (window, shard): (WindowId, Shard),
+    unsaved_from: WindowId,
+) -> Result<RecordPages<'a>, CallError> {
+    let open = || watchdog.during(open_records(assembler, window, shard, unsaved_from));
+    let unfinished = plan.finished_below..table_of(plan).sharding.since;
+    match open().await {
+        Err(StoreError::Damaged { .. }) if unfinished.contains(&window) => {}
+        opened => return Ok(opened?),
+    }
+    let newest = watchdog.during(store.latest_plan()).await?;
+    if newest.is_none_or(|it| it.finished_below <= window)
+        && !watchdog.during(store.has_part(window, shard)).await?
+    {
+        let reason = format!("the new shards wait for window {window}");
+        return Err(CallError::Blocked(Failure { cause: Cause::Assemblers, reason }));
+    }
+    // It may have been published since.
+    Ok(open().await?)
 }
 
 /// The records of a part, for a table whose checkpoint lacks those from the window `unsaved_from` on.

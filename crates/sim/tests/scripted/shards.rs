@@ -48,6 +48,19 @@ fn the_number_of_shards_follows_the_load() {
     }
 }
 
+/// The burst raises the number of shards while the windows of the lost assembler are unfinished.
+#[test]
+fn a_part_that_new_shards_wait_for_is_not_called_missing() {
+    for (lost, at) in [0, 1].into_iter().flat_map(|it| [19.8, 20.2, 20.6, 21.0].map(|at| (it, at)))
+    {
+        let script = failing(on_a_bucket(shop(2), 200), 20, 30).bucket_takes(0.15);
+        let record = script.fault(at.., Crash(Assembler(lost))).true_clocks().check();
+        assert!(shard_counts(&record).len() > 1);
+        let blamed = record.delays.iter().find(|it| it.1 == etg_planner::Cause::Store);
+        assert_eq!(blamed, None, "{lost} at {at}");
+    }
+}
+
 #[test]
 fn healthy_assemblers_read_no_plan_from_the_store() {
     let record = unmarked(&failing(store(3), 1, 20));
