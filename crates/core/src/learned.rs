@@ -21,7 +21,7 @@
 //!
 //! | | Waiting has brought some, or has not been tried | Waiting has been in vain |
 //! |---|---|---|
-//! | They usually come | [`Verdict::Usual`]: awaited, and then marked | [`Verdict::Lossy`]: marked at once |
+//! | They usually come | [`Verdict::Usual`]: awaited, and then marked | [`Verdict::Lossy`]: marked at once, if it is a server span |
 //! | They often do not | [`Verdict::Slow`] if one came late: awaited, and not marked | [`Verdict::Answered`]: neither |
 //!
 //! # Invariants
@@ -378,6 +378,12 @@ pub struct Tally {
     /// For a follow-up: so many of the answers in [`Self::released`] were not [late](Self::was_late), so no wait has brought them.
     #[serde(default)]
     pub prompt_answers: u32,
+    /// In about so many traces, its span [was late](Self::was_late).
+    #[serde(default)]
+    pub late_spans: u32,
+    /// For a follow-up: so many traces have begun to wait for it.
+    #[serde(default)]
+    pub begun_waits: u32,
 }
 crate::growable!(Tally);
 
@@ -451,6 +457,7 @@ impl Tallies {
             tally.late_answers += 1;
         }
         (tally.most, tally.was_late) = (tally.most.max(answers), true);
+        tally.late_spans += 1;
     }
 
     /// Notes that the span of `signature` [was late](Tally::was_late) in some trace.
@@ -458,6 +465,14 @@ impl Tallies {
         if self.has_room_for_answers(signature, 1) {
             let tally = self.0.entry(signature).or_default();
             (tally.most, tally.was_late) = (tally.most.max(1), true);
+            tally.late_spans += 1;
+        }
+    }
+
+    /// Counts a trace that [has begun to wait](Tally::begun_waits) for the follow-up of `signature`.
+    pub fn add_begun_wait(&mut self, signature: Signature) {
+        if self.has_room_for_answers(signature, 1) {
+            self.0.entry(signature).or_default().begun_waits += 1;
         }
     }
 
@@ -559,6 +574,7 @@ impl Tallies {
             let tally = self.0.entry(signature).or_default();
             tally.was_late |= was_late;
             tally.retracted += more.retracted;
+            tally.late_spans += more.late_spans;
             tally.in_vain[1] += in_vain[1];
             tally.sampled.traces += sampled.traces;
             tally.sampled.answered += sampled.answered;

@@ -88,6 +88,15 @@ impl Examined {
         late.for_each(|(&it, _)| tallies.add_lateness(it));
     }
 
+    /// For a trace that has just begun to be held under these `verdicts`: counts the follow-ups that it waits for.
+    pub fn tally_begun_waits(&self, verdicts: &Verdicts, tallies: &mut Tallies) {
+        let is_awaited = |it: &&Signature| {
+            it.awaited() == Awaited::FollowUp
+                && matches!(verdicts.of(**it), Some(Verdict::Usual | Verdict::Slow))
+        };
+        self.implied_lacks.iter().filter(is_awaited).for_each(|&it| tallies.add_begun_wait(it));
+    }
+
     /// For a released trace whose answers were tallied: notes which follow-ups it would have had without waiting for them.
     pub fn tally_prompt_follow_ups(&self, is_late: impl Fn(Delay) -> bool, tallies: &mut Tallies) {
         let answered =

@@ -17,7 +17,7 @@ pub struct LastSurvey {
     entries: u64,
     spans: u32,
     is_large: bool,
-    has_open_ends: bool,
+    pub has_open_ends: bool,
     pub last_end_millis: u64,
 }
 

@@ -13,8 +13,11 @@
 //! - A message awaits as many consumers as its destination has had within a day, in the sample too.
 //! - A callee or a **follow-up** is *usual* for a day after three quarters of at least ten recent traces had it, among the failing
 //!   ones or in the sample. So no number of traces that a bad pod or a stuck Collector leaves without it revokes that.
+//!   But a callee that comes in 60% of the traces passes that test sooner or later. So until its share is clear of chance, it is usual only
+//!   while two thirds of the traces of the last minutes have it.
 //! - A usual callee is awaited even after its reply. So is any callee or follow-up that has come late, and in a quarter of the traces.
-//!   That ends when ten waits have been in vain, and begins again with one span that is late.
+//!   That ends when ten waits have been in vain, and begins again with one span that is late. A follow-up also has an [`Allowance`], and marks
+//!   traces only while it is awaited.
 //! - Failing traces speak for a follow-up only if the sample has hardly met its signature. `shares.rs` says how they are counted, and why a follow-up takes more of them.
 //!
 //! A parent's verdict is revoked only once its share has moved by an eighth, so that it does not flap.
@@ -22,6 +25,7 @@
 use etg_core::{Awaited, Draw, Signature, Tally, Verdict};
 use etg_stream::LogicalTime;
 
+use super::allowance::Allowance;
 use super::shares::{ENOUGH, FailingTraces, ONE_TRACE, RECENT, Recent, Streak};
 
 /// Many endpoints have an ID in their name, and are met once. Those are only [seen](Verdict::Seen).
@@ -29,7 +33,8 @@ const RECURRING: u64 = 3 * ONE_TRACE;
 /// The sample counts a call when it sees that, and the answer when that comes. SDKs send both in batches, which must not outweigh all else.
 const RECENT_CALLS: u64 = 256 * ONE_TRACE;
 pub const ANSWERS_COUNT_MILLIS: u64 = 24 * 3_600_000;
-/// Waits that were in vain count for so long after the last of them, and not at all for so long after a span was late.
+/// Waits that were in vain do not count for so long after a span was late. Those of forgotten peers, which no answer makes up for,
+/// count only for so long after the last of them. Others count for a day.
 const WAITS_COUNT_MILLIS: u64 = 600_000;
 /// So many traces with an answer make up for one wait in vain. Rarer losses cost too few waits to give up the late spans for.
 const ANSWERS_PER_VAIN_WAIT: u64 = 32;
@@ -48,10 +53,13 @@ pub struct History {
     has_reply: bool,
     /// When most traces last had its span.
     usual_at: Option<LogicalTime>,
+    /// That may have been chance.
+    is_provisional: bool,
     /// When its span last came late, unless enough waits have been in vain since.
     late_at: Option<LogicalTime>,
     /// Those of released traces, and those of the sample.
     vain_waits: [VainWaits; 2],
+    allowance: Allowance,
     pub seen_at: LogicalTime,
     pub verdict: Option<Verdict>,
 }
@@ -64,8 +72,8 @@ struct VainWaits {
 }
 
 impl VainWaits {
-    fn add(&mut self, waits: u32, answers: u32, now: LogicalTime) {
-        let kept = if now.since(self.last_at) > WAITS_COUNT_MILLIS { 0 } else { self.level };
+    fn add(&mut self, waits: u32, answers: u32, now: LogicalTime, kept_millis: u64) {
+        let kept = if now.since(self.last_at) > kept_millis { 0 } else { self.level };
         let drained = u64::from(answers) * ONE_TRACE / ANSWERS_PER_VAIN_WAIT;
         self.level = (kept + u64::from(waits) * ONE_TRACE).saturating_sub(drained).min(2 * ENOUGH);
         if waits > 0 {
@@ -108,6 +116,8 @@ impl History {
             most: (verdict.answers(), now),
             has_reply: verdict.excuses(),
             usual_at: matches!(verdict, Verdict::Usual | Verdict::Lossy).then_some(now),
+            is_provisional: false,
+            allowance: if was_late { Allowance::INHERITED } else { Allowance::default() },
             late_at: was_late.then_some(now),
             vain_waits: [VainWaits { level, last_at: now }; 2],
             seen_at: now,
@@ -121,8 +131,7 @@ impl History {
         self.released.fade_to(RECENT);
         if awaited.may_be_implied() {
             let elapsed_millis = now.since(self.seen_at);
-            let is_awaited = matches!(self.verdict, Some(Verdict::Usual | Verdict::Slow));
-            self.failing.add(tally, is_awaited, now, elapsed_millis);
+            self.failing.add(tally, self.is_awaited(), now, elapsed_millis);
             self.sampled.fade_over_time(elapsed_millis, RECENT_CALLS);
             self.sampled.add(tally.sampled);
         } else {
@@ -144,20 +153,50 @@ impl History {
         self.seen_at = now;
         if awaited.may_be_implied() {
             self.sampled_streak.note(self.sampled, now);
-            if self.usually_comes(awaited, now, wait_millis) {
-                self.usual_at = Some(now);
+            self.note_if_usual(awaited, now, wait_millis);
+            self.add_waits(tally, now, ANSWERS_COUNT_MILLIS);
+        }
+        if awaited == Awaited::FollowUp {
+            self.allowance.add(tally, self.is_awaited());
+            if self.late_at.is_none() || self.allowance.is_used_up() {
+                (self.late_at, self.allowance) = Default::default();
             }
-            self.add_waits(tally, now);
         }
     }
 
-    fn add_waits(&mut self, tally: Tally, now: LogicalTime) {
+    fn is_awaited(&self) -> bool {
+        matches!(self.verdict, Some(Verdict::Usual | Verdict::Slow))
+    }
+
+    fn note_if_usual(&mut self, awaited: Awaited, now: LogicalTime, wait_millis: u64) {
+        let was_sure = is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now) && !self.is_provisional;
+        if self.usually_comes(awaited, now, wait_millis) {
+            // A follow-up has passed a test for chance already.
+            let is_sure = awaited == Awaited::FollowUp
+                || self.sampled.all_have()
+                || self.sampled.are_clear_of_chance()
+                || self.failing.surely_have(now, wait_millis);
+            // The last few traces must not outvote those of the last minutes by chance.
+            if is_sure || self.sampled.usually_have() || self.failing.all.usually_have() {
+                (self.usual_at, self.is_provisional) = (Some(now), !was_sure && !is_sure);
+            }
+        }
+        if self.is_provisional
+            && !self.sampled.two_thirds_have()
+            && !self.failing.all.two_thirds_have()
+        {
+            self.usual_at = None;
+        }
+    }
+
+    /// Earlier waits count if the last of them was within `kept_millis`.
+    fn add_waits(&mut self, tally: Tally, now: LogicalTime, kept_millis: u64) {
         if tally.was_late {
             (self.late_at, self.vain_waits) = (Some(now), Default::default());
         }
         if !is_within(WAITS_COUNT_MILLIS, self.late_at, now) {
-            self.vain_waits[0].add(tally.in_vain[0], tally.released.answered, now);
-            self.vain_waits[1].add(tally.in_vain[1], tally.sampled.answered, now);
+            self.vain_waits[0].add(tally.in_vain[0], tally.released.answered, now, kept_millis);
+            self.vain_waits[1].add(tally.in_vain[1], tally.sampled.answered, now, kept_millis);
         }
         if self.has_waited_in_vain() {
             self.late_at = None;
@@ -167,7 +206,7 @@ impl History {
     /// For the history that stands for [forgotten](Signature::of_forgotten) peers: takes in the waits of all the calls that go by its
     /// verdict. Once those have been in vain, their traces are marked without a wait. Returns whether the verdict has changed.
     pub fn add_waits_of_forgotten(&mut self, waits: Tally, now: LogicalTime) -> bool {
-        self.add_waits(waits, now);
+        self.add_waits(waits, now, WAITS_COUNT_MILLIS);
         let verdict = Some(if self.has_waited_in_vain() { Verdict::Lossy } else { Verdict::Usual });
         std::mem::replace(&mut self.verdict, verdict) != verdict
     }
@@ -260,7 +299,7 @@ impl History {
     fn judge_implied(&self, awaited: Awaited, now: LogicalTime) -> Verdict {
         let is_usual = is_within(ANSWERS_COUNT_MILLIS, self.usual_at, now);
         let was_late = self.late_at.is_some();
-        if is_usual && self.has_waited_in_vain() {
+        if is_usual && awaited == Awaited::Callee && self.has_waited_in_vain() {
             Verdict::Lossy
         } else if is_usual && (was_late || awaited == Awaited::Callee) {
             Verdict::Usual

@@ -3,6 +3,7 @@
 //! `history.rs` judges one signature. This module keeps a bounded number of them, and puts their verdicts into the plans. Only
 //! verdicts are stored. A new leader starts its counts from those, and its day anew.
 
+mod allowance;
 mod history;
 mod shares;
 #[cfg(test)]

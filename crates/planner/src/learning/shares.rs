@@ -59,7 +59,7 @@ impl Recent {
         8 * (self.traces - self.answered) >= if was_so { 5 } else { 6 } * self.traces
     }
 
-    fn usually_have(self) -> bool {
+    pub fn usually_have(self) -> bool {
         self.traces >= ENOUGH && 4 * self.answered >= 3 * self.traces
     }
 
@@ -69,14 +69,29 @@ impl Recent {
     /// about one in ten would pass three quarters by chance. So for a follow-up, the share must be three standard deviations above
     /// that of `quarters` in four.
     fn show_as_usual(self, awaited: Awaited, quarters: u64) -> bool {
-        self.usually_have() && (awaited != Awaited::FollowUp || self.exceed(quarters, 6))
+        self.usually_have() && (awaited != Awaited::FollowUp || self.exceed(3 * quarters, 6))
     }
 
-    /// Whether their share is so many `half_deviations` above that of `quarters` in four.
-    fn exceed(self, quarters: u64, half_deviations: u128) -> bool {
-        let excess = u128::from((4 * self.answered).saturating_sub(quarters * self.traces));
-        let variance = u128::from(quarters * (4 - quarters) * ONE_TRACE) * u128::from(self.traces);
+    /// Whether their share is so many `half_deviations` above that of `twelfths` in twelve.
+    fn exceed(self, twelfths: u64, half_deviations: u128) -> bool {
+        let excess = u128::from((12 * self.answered).saturating_sub(twelfths * self.traces));
+        let variance = u128::from(twelfths * (12 - twelfths) * ONE_TRACE) * u128::from(self.traces);
         4 * excess.pow(2) > half_deviations.pow(2) * variance
+    }
+
+    /// Whether their share is three standard deviations above two thirds, as that of 19 in a row is, or that of 90 in 110.
+    pub fn are_clear_of_chance(self) -> bool {
+        self.exceed(8, 6)
+    }
+
+    /// Whether they are enough, and none has lacked the span.
+    pub fn all_have(self) -> bool {
+        self.traces >= ENOUGH && self.answered == self.traces
+    }
+
+    /// Whether two thirds of enough traces have the span.
+    pub fn two_thirds_have(self) -> bool {
+        self.traces >= ENOUGH && 3 * self.answered >= 2 * self.traces
     }
 
     /// The same for traces of the sample. Those are soon many, so chance matters only at first, and ten in a row will do.
@@ -92,7 +107,7 @@ impl Recent {
     /// lasts until that share has halved, so it must be clear of chance.
     pub fn often_gain_late(self) -> bool {
         let lacking = Self::new(self.traces - self.answered + self.late, self.late);
-        lacking.often_have() && lacking.exceed(1, 3)
+        lacking.often_have() && lacking.exceed(3, 3)
     }
 
     /// Whether an eighth of the traces that would lack the span without a wait still get it.
@@ -155,6 +170,16 @@ impl FailingTraces {
     pub fn usually_have(&self, awaited: Awaited, now: LogicalTime, wait_millis: u64) -> bool {
         self.prompt.show_as_usual(awaited, 3)
             || self.streak.outlasts(wait_millis, now) && self.all.show_as_usual(awaited, 3)
+    }
+
+    /// Whether that is no chance, so that it may count for a day.
+    ///
+    /// While the span is awaited, the count lacks the traces of the last wait that are without it. So 60% look like 90% just
+    /// after the first wait, and like 69% after four.
+    pub fn surely_have(&self, now: LogicalTime, wait_millis: u64) -> bool {
+        self.all.all_have()
+            || self.prompt.are_clear_of_chance()
+            || self.streak.outlasts(4 * wait_millis, now) && self.all.are_clear_of_chance()
     }
 
     /// Whether three quarters have it just now. That may be chance, so it is a reason to wait, but not to mark, and does not last.

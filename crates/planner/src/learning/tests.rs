@@ -206,8 +206,73 @@ fn rare_losses_and_those_of_one_crash_do_not_end_the_wait_for_good() {
     let mut peer = Lessons::new(Awaited::Callee);
     assert!((0..100).all(|_| peer.sample(100, 99, 1) == Some(Verdict::Usual)));
     assert_eq!(peer.lack(50), Some(Verdict::Lossy));
-    peer.now = peer.now.plus(600_000);
-    assert_eq!(peer.sample(1, 1, 0), Some(Verdict::Usual));
+    assert_eq!(peer.release(500, 500), Some(Verdict::Usual));
+}
+
+#[test]
+fn waits_in_vain_count_for_a_day() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    peer.sample(100, 100, 0);
+    assert_eq!(peer.lack(25), Some(Verdict::Lossy));
+    peer.now = peer.now.plus(3_600_000);
+    assert_eq!(peer.release(10, 10), Some(Verdict::Lossy));
+    peer.now = peer.now.plus(ANSWERS_COUNT_MILLIS);
+    assert_eq!(peer.sample(1_000, 1_000, 0), Some(Verdict::Usual));
+}
+
+/// Each of 200 peers sends its span for 60% of the calls, at random. About one of them begins with ten in a row.
+#[test]
+fn peers_do_not_stay_usual_by_chance() {
+    let is_usual = |number: &u64| {
+        let (mut peer, mut verdict, mut held) = (Lessons::new(Awaited::Callee), None, Vec::new());
+        for trace in 0..300u64 {
+            let lot =
+                Signature::new(Awaited::Callee, [&number.to_le_bytes(), &trace.to_le_bytes()]);
+            let answered = u32::from(lot < Signature::of_hash(Awaited::Callee, (1 << 62) / 5 * 3));
+            let is_held = answered == 0 && verdict == Some(Verdict::Usual);
+            held.extend(is_held.then_some(trace + 55));
+            let traces =
+                u32::from(!is_held) + held.extract_if(.., |it| *it == trace).count() as u32;
+            let (released, in_vain) = (Share { traces, answered }, [traces - answered, 0]);
+            let most = answered as u16;
+            verdict =
+                peer.add(Tally { released, in_vain, most, has_reply: true, ..Tally::default() });
+        }
+        matches!(verdict, Some(Verdict::Usual | Verdict::Lossy))
+    };
+    let usual = (0..200).filter(is_usual).count();
+    assert!(usual <= 4, "{usual} are usual");
+}
+
+#[test]
+fn a_peer_that_has_surely_sent_most_spans_stays_usual_through_any_loss() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    assert_eq!(peer.sample(200, 170, 0), Some(Verdict::Usual));
+    assert_eq!(peer.sample(5_000, 0, 5_000), Some(Verdict::Lossy));
+}
+
+#[test]
+fn one_late_follow_up_buys_ten_waits_and_no_mark_outlasts_them() {
+    for (prompt, awaited) in [(35, Verdict::Slow), (85, Verdict::Usual)] {
+        let mut work = Lessons::new(Awaited::FollowUp);
+        work.sample(100, prompt, 0);
+        for _ in 0..2 {
+            assert_eq!(work.come_late(), Some(awaited));
+            assert_eq!(work.add(Tally { begun_waits: 9, ..Tally::default() }), Some(awaited));
+            work.sample(100, prompt, 0);
+            let last = work.add(Tally { begun_waits: 1, ..Tally::default() });
+            assert_eq!([last, work.lack(10)], [Some(Verdict::Answered(1)); 2]);
+        }
+    }
+}
+
+#[test]
+fn a_burst_of_failures_ends_the_wait_for_work_that_is_often_late_only_once_it_was_in_vain() {
+    let mut work = Lessons::new(Awaited::FollowUp);
+    work.sample(100, 100, 0);
+    work.add(Tally { most: 1, was_late: true, late_spans: 20, ..Tally::default() });
+    assert_eq!(work.add(Tally { begun_waits: 5_000, ..Tally::default() }), Some(Verdict::Usual));
+    assert_eq!([work.lack(199), work.lack(1)], [Verdict::Usual, Verdict::Answered(1)].map(Some));
 }
 
 #[test]

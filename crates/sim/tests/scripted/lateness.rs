@@ -76,6 +76,30 @@ fn nor_after_a_time_without_cuts() {
     assert_no_trace_is_held_in_vain(&handovers(script, |_| (0.0, 1.0)).check());
 }
 
+/// Only the work of one failing trace is late. A seventh of the failing traces have no such work.
+#[test]
+fn one_late_follow_up_marks_at_most_ten_traces() {
+    let script =
+        numbers(0..150).fold(crate::hold::store().lookback_seconds(60.0), |script, number| {
+            let at = 1.0 + number as f64 / TRACES_PER_SECOND as f64;
+            let root = SdkSpan::new(Server).enters(1, at);
+            let work = SdkSpan::new(Internal).child_of(0).with_habit(Habit::AlwaysHandsOver);
+            let child = SdkSpan::new(Consumer)
+                .child_of(1)
+                .enters(0, at + if number == 80 { 8.0 } else { 0.0 });
+            let spans =
+                [if number % 2 == 0 { root.failed() } else { root }, work.enters(1, at), child];
+            script.sdk_trace(&spans[..if number % 14 == 2 { 2 } else { 3 }])
+        });
+    let record = script.true_clocks().check();
+    let marks = [HoldExpired, NotAwaited].map(|it| marked(&record, it)).concat();
+    assert!(
+        marks.len() <= 10 && marks.iter().all(|it| !numbers(70..150).contains(it)),
+        "{marks:?}"
+    );
+    assert_eq!(partial(&record), [80]);
+}
+
 #[test]
 fn work_that_begins_to_outlast_its_request_during_a_fault_is_learned_at_once() {
     let delays = |at| (if at < 20.0 { 0.0 } else { 8.0 }, 0.0);
