@@ -13,7 +13,7 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A span comes in very few healthy traces and in no failing one, and its service and name are common elsewhere | `etg` can learn that it never comes. If it then comes over a reach late, traces lack it and say "No span from …" without a mark, until the first late record. The same goes if its only healthy trace was under way when the saved tables were damaged ([85](bugs/85-excused-after-a-crash.md)) |
 | A host's clock is behind by more than the lookback, or a receiver's is ahead | Its spans look delayed, or its fault looks recent. Whole traces can be marked `delivered_late`, `began_before_lookback`, `lookback_shortened` or `receiver_outage`. Set those clocks ([62](bugs/62-needless-marks.md)) |
 | A long span enters while senders catch up after a stop of the intake | It may have ended before the stop, so its trace can get `began_before_lookback` beside `receiver_outage` |
-| The saved tables are damaged, the streams' old records are gone, and some clock is ahead | Only times then show whether a trace began before the lookback. A whole one can be marked. A partial one lacks the mark if only its resent spans come from a second clock that is ahead ([1105](bugs/1105-part-differs-after-a-stall.md)) |
+| The saved tables are damaged, the streams' old records are gone, and some clock is ahead | Only times then show whether a trace began before the lookback. So whole traces are marked, until the lost postings would have expired ([1105](bugs/1105-part-differs-after-a-stall.md)) |
 | Retention deletes windows that a share of an export has not read | The traces' IDs are gone, so the share names an upper bound, which includes the traces of the other shares ([1242](bugs/1242-false-loss-after-raising-shares.md)) |
 | With a reach in lines, an old file is put back with new times under the name of a later one, and its first span is no older than the open file's or the stream has no live file | It passes for a later file, and is read. Keep the times, as `gunzip` and `cp -p` do ([FE1](bugs/fe1-rotations-that-count-upwards.md)) |
 | Attempts of a call have no client spans, and the first one's server span outlasts the whole call | It passes for the last. A further attempt is not awaited, and there is no mark |

@@ -1134,8 +1134,10 @@ plant own-times-teach-nothing outlast_its_request_during_a_fault \
     'delay.own_millis > reach_millis' 'false'
 file=hold/src/decode.rs plant linking-groups-count-as-one a_second_group_that_only_links \
     'trace == facts.trace_id' 'false'
-file=assembler/src/table/survey.rs plant only-the-furthest-clock-is-ahead a_second_clock_that_is_ahead \
+file=assembler/src/table/survey.rs
+plant only-the-furthest-clock-is-ahead a_second_clock_that \
     'self.is_as_old_by_its_own_clock()' 'false'
+plant only-the-furthest-clock-is-ahead '' 'self.may_have_a_copy_from_a_fast_clock()' 'false'
 
 # Keeping on request.
 file=leader/src/event_loop.rs plant a-new-leader-reads-no-requests a_request_waits_in_the_store \

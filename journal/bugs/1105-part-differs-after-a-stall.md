@@ -1,6 +1,6 @@
 # 1105. A part that is made again has another digest
 
-**Status:** fixed where the input can tell. The rest is a [limit](../limits.md#what-no-design-can-fix)
+**Status:** fixed. Since version 16, [a trace is marked where the input cannot tell](kb12-lost-postings-beside-fast-clocks.md)
 
 **Found by** the simulator.
 

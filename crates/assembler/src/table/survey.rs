@@ -9,7 +9,7 @@ use etg_index::EntryHash;
 use etg_span::line;
 use etg_span::otlp::Facts;
 use etg_span::{Format, Rules, TraceId};
-use etg_stream::{Position, StreamId};
+use etg_stream::{LogicalTime, Position, StreamId};
 use etg_table::{Findings, HASHES_MAX, Origin, Row, Window};
 
 use super::buffered::Buffered;
@@ -341,6 +341,18 @@ impl<'a> Survey<'a> {
             && age.is_some_and(|it| it <= kept_millis + self.window.reach())
     }
 
+    /// Whether a span beside its error may be a copy of one from the time of the expired postings. A copy does not show the lead of its
+    /// clock, so that is so unless the trace is older than those postings even by a right clock.
+    fn may_have_a_copy_from_a_fast_clock(&self) -> bool {
+        let table = self.window.table;
+        let kept_millis = table.expired_postings.millis_before(table.remembers_from);
+        let last_start_millis = self.starts[1].map_or(0, |it| it.1 / 1_000_000);
+        self.findings.may_have_old_start
+            && self.findings.spans > 1
+            && self.origin.needs.searches_from > LogicalTime(0)
+            && self.origin.forgotten_until_millis <= last_start_millis + kept_millis
+    }
+
     /// See [`Findings::predates_expired_postings`]. Under light traffic they reach back for the whole patience, so no trace does.
     fn predates_expired_postings(&self) -> bool {
         let Window { plan, table, .. } = self.window;
@@ -379,7 +391,8 @@ impl<'a> Survey<'a> {
         self.findings.has_old_error |= has_late_error && !is_marked_for_length;
         self.findings.is_as_old_as_expired_postings |= self.findings.has_old_start
             && self.is_as_old_as_expired_postings()
-            || self.is_as_old_by_its_own_clock();
+            || self.is_as_old_by_its_own_clock()
+            || self.may_have_a_copy_from_a_fast_clock();
         self.findings.predates_expired_postings =
             self.findings.has_old_start && self.predates_expired_postings();
         self.findings.stopped_millis = self.findings.longest_millis - self.longest_logical_millis;

@@ -146,6 +146,22 @@ pub fn a_doubtful_excuse_is_marked_truthfully(evidence: &Evidence) -> Result<(),
     })
 }
 
+/// Whether the saved tables were damaged, and one of these `spans` began before the end that a clock which is ahead has given a span
+/// that entered `before` this time. It may then be a copy from such a clock, and only the lost postings could have told.
+fn looks_as_old_as_a_forgotten_span<'a>(
+    evidence: &Evidence,
+    spans: impl Iterator<Item = &'a SdkSpan>,
+    before: Duration,
+) -> bool {
+    let began = spans.map(|it| it.clock_times().start).min().unwrap_or(i64::MAX);
+    let is_ahead = |span: &SdkSpan| {
+        let ended = span.clock_times().end;
+        span.entered().is_some_and(|at| at < before && began.max(at.as_millis() as i64) < ended)
+    };
+    let mut all = evidence.traffic.traces.iter().flatten().filter(|it| it.has_clock());
+    evidence.record.tables_damaged > 0 && all.any(is_ahead)
+}
+
 /// A span began its duration before it entered, at the latest. A stop of the intake uses up no lookback, so a longer span
 /// may go without the mark if its trace has the mark for that stop, and all its spans from before its error.
 pub fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
@@ -168,6 +184,11 @@ pub fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
                 oldest > lookback
                     || history.entries().any(is_lost)
                     || history.undecodable.iter().any(|&at| at + lookback < error)
+                    || looks_as_old_as_a_forgotten_span(
+                        evidence,
+                        spans(),
+                        error.saturating_sub(lookback),
+                    )
             }
             false => {
                 let has_earlier_spans =
