@@ -20,9 +20,9 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A call timed out long after its only server span had failed, or had taken over a tenth of the time | The trace waits for the hold, and is marked for a further attempt that may be missing |
 | One span covers an attempt that timed out and a last one that could not connect, and tells only of the last | The first attempt's server span is not awaited, and there is no mark |
 | A gateway without spans answers for a peer that usually sends them, as with a 429 or a 503 | The trace is marked. Such traces also wait for the hold, until ten have done so in vain |
-| A call fails within 10 ms, with no status and no word of a connection | It passes for one that was never sent. The server span is not awaited, and there is no mark |
+| A call fails within 10 ms, with no status and no word of a connection | It passes for one that was never sent. The server span is not awaited, and the trace says "No span from …" without a mark |
 | A server span succeeds at once, but its reply is lost and a further attempt times out | It passes for a call that lost its time on the way. That attempt is not awaited, and there is no mark |
-| A peer sends its span for under three quarters of the calls | A lost span looks like one that was never made, so there is no mark. Under a quarter, a late one is not awaited either |
+| A peer sends its span for under three quarters of the calls | A lost span looks like one that was never made, so the trace says "No span from …" without a mark. Under a quarter, a late one is not awaited either |
 | A server without spans is called by its address, and [alike calls](../crates/hold/README.md#which-spans-are-alike) usually reach pods that send spans | It passes for a pod whose spans are lost, so its traces are marked. Name its address in `--silent-peer`, or set `peer.service` |
 | One server span without its parent begins during a call to a peer that sends no spans | That peer passes for a proxy with one traced route. For a day, its timeouts wait for the hold and are marked. Name it in `--silent-peer` |
 | A message has one consumer, and its queue has had two within a day | The trace waits for the hold, and is marked |

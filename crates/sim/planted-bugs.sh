@@ -432,7 +432,7 @@ plant reach-runs-from-first-span each_further_span_restarts \
 plant chatter-outlasts-the-hold each_further_span_restarts \
     'window.has_come(limit)' 'window.has_come(limit) && last_arrival.is_none()'
 plant cut-off-chatter-is-not-marked each_further_span_restarts \
-    '(last_arrival.is_some() || awaits_senders) && was_held' 'false'
+    'last_arrival.is_some() || awaits_senders' 'false'
 plant open-ends-are-ignored 'a_slow_callee_is_awaited keeps_its_first_spans reports_refusals a_longer_lookback_marks_no_trace' \
     'findings.has_open_ends && window.plan.settings.hold.is_some()' 'false'
 plant snapshots-are-not-written keeps_its_first_spans \
@@ -1099,6 +1099,12 @@ plant leader-ignores-new-members 'six_machines_join a_lost_machine_expires' \
 file=leader/src/leadership.rs
 plant new-member-takes-the-lead 'a_lost_machine_expires_and_comes_back the_first_standby_alone' \
     'team.rank(it.0.node) < rank' 'false'
+file=hold/src/outline.rs plant replied-calls-count-as-answered is_not_called_complete 'self.exit.map(|it| it.kind)' 'Some(ExitKind::Message)'
+file=table/src/row.rs plant lossy-spans-hide-the-hold has_taken_its_hold_for_a_lossy_peer 'findings.lacks_lossy_span' 'false'
+file=planner/src/learning/history.rs plant one-late-child-buys-any-wait one_late_follow_up_marks_at_most 'self.allowance.is_used_up()' 'false'
+file=assembler/src/table/recovery.rs plant awaited-parts-are-called-missing a_part_that_new_shards_wait_for \
+    'unfinished.contains(&window)' 'unfinished.is_empty() && false'
+
 # Tenants.
 file=table/src/routing.rs plant late-records-have-no-tenant late_records_keep_the_tenant \
     'tenant.clone()' 'Tenant::default()'

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::behind::{COMPARED_MAX, is_within};
 use crate::open_end::OpenEnd;
-use crate::open_ends::open_ends;
+use crate::open_ends::unanswered_ends;
 use crate::outline::{Outline, Service};
 use crate::span::{SpanFacts, SpanId};
 
@@ -29,10 +29,10 @@ pub enum Absentee {
     ParentIn(Option<String>),
 }
 
-/// Who would have to send a span for the trace to have no open end, whatever was learned and whoever is named as silent.
-/// `linked` is as for [`open_ends`].
+/// Who would have to send a span for the trace to have no open end and no unanswered call, whatever was learned and whoever is
+/// named as silent. `linked` is as for [`open_ends`](crate::open_ends()).
 pub fn absentees(spans: &[SpanFacts], linked: &BTreeSet<SpanId>) -> BTreeSet<Absentee> {
-    let ends = open_ends(spans, linked, &[]);
+    let ends = unanswered_ends(spans, linked);
     if ends.is_empty() {
         return BTreeSet::new();
     }

@@ -87,6 +87,7 @@ struct Parent {
     /// A child is judged in its place: a nested request or message, or the failed call for which a server span has given up.
     has_delegated: bool,
     has_follow_up: bool,
+    has_answer: bool,
     groups: BTreeSet<u32>,
     /// A link to it may be that of a consumer within the trace, which is counted already.
     has_linking_consumer: bool,
@@ -131,13 +132,14 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
             call.attempts.add(&call.span, &span);
         }
         if self.parents.len() < SHARING_MAX && self.parents.iter().all(|it| it.span != span) {
-            let (attempts, has_delegated, has_follow_up, groups, has_linking_consumer) =
+            let (attempts, has_delegated, has_follow_up, has_answer, groups, has_linking_consumer) =
                 Default::default();
             self.parents.push(Parent {
                 span,
                 attempts,
                 has_delegated,
                 has_follow_up,
+                has_answer,
                 groups,
                 has_linking_consumer,
             });
@@ -152,6 +154,8 @@ impl<'a, F: Fn(SpanId) -> bool> Reckoning<'a, F> {
 
     fn judge_parents(&mut self) {
         for parent @ Parent { span, .. } in &std::mem::take(&mut self.parents) {
+            self.signs.has_unanswered_call |=
+                span.may_have_callee() && !parent.has_answer && !parent.attempts.exist();
             let exit = span.learned_exit(self.verdicts);
             let count = match exit.kind {
                 _ if parent.has_delegated => continue,
@@ -175,6 +179,7 @@ impl Parent {
     }
 
     fn add_child(&mut self, child: &Outline, verdicts: &Verdicts) {
+        self.has_answer |= child.answers(&self.span);
         self.has_follow_up |= child.is_follow_up_of(&self.span);
         if let Some(entry) = child.entry {
             self.attempts.add(&self.span, child);
@@ -185,7 +190,9 @@ impl Parent {
                 child.carries_out(&self.span, child.nanos(), verdicts)
             }
             Some(ExitKind::Message) => child.exit.is_some_and(|it| it.kind == ExitKind::Message),
-            Some(ExitKind::GaveUp | ExitKind::ProxyGaveUp) => child.call == Some(CallEnd::Failed),
+            Some(ExitKind::GaveUp | ExitKind::ProxyGaveUp) => {
+                child.call.is_some_and(CallEnd::is_failure)
+            }
             Some(ExitKind::Forwarded | ExitKind::HandedOver) | None => false,
         };
     }

@@ -27,6 +27,8 @@ pub struct Examined {
     pub open_ends: Vec<OpenEnd>,
     /// The ends that are not awaited, and for which it is marked.
     pub doubted_ends: Vec<OpenEnd>,
+    /// The requests for which it [has an unanswered call](Signs::has_unanswered_call).
+    pub unanswered_calls: Vec<SpanId>,
     /// Each signature of the trace, with the most answers that any of its spans has.
     pub answers: Vec<(Signature, u16)>,
     /// Those of them that are of a call which got its reply.
@@ -129,6 +131,10 @@ pub fn examine(
     let mut ends = Ends::new(verdicts);
     for (span, children) in spans.iter().zip(Children::of_each(&spans)) {
         ends.add_parent(span, &spans, &unserved);
+        if span.may_have_callee() && !children.has_answer && !served.has_span_of_callee(span.id) {
+            ends.found.signs.has_unanswered_call = true;
+            ends.found.unanswered_calls.push(span.id);
+        }
         // Without these lacks, an application would pass for a proxy after ten calls that have no client span.
         if let Some((upstream, _)) = span.unnamed_upstream(verdicts).filter(|_| !span.is_error) {
             ends.add_answers(upstream, 0);
@@ -182,6 +188,8 @@ pub fn examine(
 #[derive(Clone, Copy, Default)]
 struct Children {
     exist: bool,
+    /// One of them [answers](Outline::answers) it.
+    has_answer: bool,
     /// These are set if one is a [follow-up](Outline::is_follow_up_of). This is the longest delay of any.
     delay: Option<Delay>,
     /// For how long the trace would have waited for a follow-up. The first one ends that wait, and none is needed before the
@@ -197,6 +205,7 @@ impl Children {
         for (child, place) in spans.iter().filter_map(|it| Some((it, it.parent_place()?))) {
             let (parent, children) = (&spans[place], &mut all[place]);
             children.exist = true;
+            children.has_answer |= child.answers(parent);
             if child.is_follow_up_of(parent) {
                 let [delay, wait] = [0, failed_at_millis].map(|it| Delay::of(child, parent, it));
                 children.delay = Some(children.delay.unwrap_or_default().and(delay));

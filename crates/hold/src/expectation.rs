@@ -19,8 +19,12 @@ pub struct Signs {
     pub awaits_usual_span: bool,
     /// A span is not awaited although it may come, so the trace is marked.
     pub has_doubtful_excuse: bool,
+    /// That is a [lossy](Verdict::Lossy) one, for which the trace may have been held until that was learned.
+    pub lacks_lossy_span: bool,
     /// It awaits a usual span, or would have an open end if nothing had been learned and no peer were named as silent.
     pub is_open_ended: bool,
+    /// It has a request that may have reached a callee, and no span of that, although the request needs no wait by itself.
+    pub has_unanswered_call: bool,
 }
 
 /// What has become of one end.
@@ -55,6 +59,7 @@ impl Signs {
             Fate::Awaited
         } else if count == 0 && is_doubted {
             self.has_doubtful_excuse = true;
+            self.lacks_lossy_span |= is_implied;
             Fate::Doubted
         } else {
             Fate::Closed

@@ -45,6 +45,11 @@ impl Served {
         served
     }
 
+    /// Whether the call with this `id` has a server span or a nested request. In Zipkin's model, neither need be its child.
+    pub fn has_span_of_callee(&self, id: SpanId) -> bool {
+        self.calls.contains(&id) || self.attempted.contains(&id)
+    }
+
     /// Notes the call that `request` has carried out, if that took so many `nanos`.
     fn add_request(&mut self, request: &Outline, nanos: u64, spans: &Sorted, verdicts: &Verdicts) {
         let call =

@@ -32,7 +32,7 @@ pub(crate) fn settle(spans: &mut Sorted) -> BTreeMap<SpanId, Attempts> {
         let is_cause = span.call == Some(CallEnd::Untold) && span.nanos() >= server.nanos() / 2;
         abandoned.extend(is_cause.then_some(span.id));
         // A proxy may have made other calls first, as to authorize the request.
-        let is_in_place = is_cause || !is_proxy || span.call == Some(CallEnd::Failed);
+        let is_in_place = is_cause || !is_proxy || span.call.is_some_and(CallEnd::is_failure);
         match span.entry {
             Some(_) if span.service != server.service => {
                 answered.entry(server.id).or_default().add(server, span)

@@ -16,6 +16,7 @@ const REACH: u64 = 6;
 const HOLD: u64 = 60;
 const LOOKBACK: u64 = 300;
 const QUIET: Findings = Findings {
+    lacks_lossy_span: false,
     last_end_millis: 0,
     is_as_old_as_expired_postings: false,
     predates_expired_postings: false,

@@ -402,6 +402,7 @@ impl<'a> Survey<'a> {
         self.findings.has_open_ends = has_open_ends;
         self.findings.awaits_only_unusual_spans = has_open_ends && !awaits_usual_span;
         self.findings.has_doubtful_excuse = has_doubtful_excuse;
+        self.findings.lacks_lossy_span = examined.signs.lacks_lossy_span;
         (self.findings, examined)
     }
 }

@@ -3,6 +3,7 @@
 use super::attempts::failing_with;
 use super::proxies::{during, status};
 use super::*;
+use crate::Absentee;
 
 const STOCK: (&str, Value) = ("server.address", text("stock"));
 
@@ -22,6 +23,30 @@ fn signs(spans: &[SpanFacts], verdicts: &[(Signature, Verdict)]) -> [bool; 2] {
     let outlines = Vec::from_iter(spans.iter().map(|it| it.outline(Service::default(), &[])));
     assert_eq!(reckoned(outlines, |_| false, &verdicts), signs);
     [signs.has_open_ends, signs.has_doubtful_excuse]
+}
+
+/// Whether `spans` have an unanswered call, and from whom they have no span.
+fn unanswered(spans: &[SpanFacts]) -> (bool, Vec<Absentee>) {
+    assert_eq!(signs(spans, &[]), [false, false], "{spans:?}");
+    let absentees = Vec::from_iter(crate::absentees(spans, &BTreeSet::new()));
+    (examined(spans, &Verdicts::NONE).signs.has_unanswered_call, absentees)
+}
+
+#[test]
+fn a_request_that_may_have_reached_its_peer_names_that_although_nothing_is_awaited() {
+    let stock = || vec![Absentee::Peer(Some("stock".into()))];
+    for [call] in [
+        [call_with_status(200)],
+        failed(3, &[NEW_GET, status("503")], &[]),
+        failed(3, &[NEW_GET], &[]),
+    ] {
+        assert_eq!(unanswered(std::slice::from_ref(&call)), (true, stock()), "{call:?}");
+        assert_eq!(unanswered(&[call, span(2, 1, Server)]), (false, Vec::new()));
+    }
+    let query = failed(3, &[("db.system", text("redis"))], &[]);
+    for call in [failed(3, &[NEW_GET], &["connection refused"]), query] {
+        assert_eq!(unanswered(&call), (false, Vec::new()), "{call:?}");
+    }
 }
 
 #[test]

@@ -256,7 +256,7 @@ fn a_consumer_below_a_shared_id_settles_no_message_of_the_caller() {
 fn absentees_are_named_by_their_place_in_the_trace() {
     let named = |spans: &[SpanFacts]| Vec::from_iter(absentees(spans, &BTreeSet::new()));
     let (mut spans, gateway) = (calls_to_gateway(&[true]), Some("gateway".into()));
-    assert_eq!(named(&spans), []);
+    assert_eq!(named(&spans), [Absentee::Peer(Some("gateway".into()))]);
     spans[0].parent = Some(id(50));
     spans.extend([orphan(8, 20, 90), orphan(9, 500, 600)]);
     let expected =

@@ -67,10 +67,18 @@ fn lacks_of(history: &History, trace: &Entry, linked: &[usize]) -> BTreeSet<Lack
     lacks(&spans, &present, linked)
 }
 
+/// Whether `trace` has a call that got its reply, and no child of that.
+fn has_unanswered_call(history: &History, trace: &Entry) -> bool {
+    let parents =
+        BTreeSet::from_iter(trace.spans.iter().filter_map(|&it| history.spans[it].parent));
+    trace.spans.iter().any(|it| history.spans[*it].role == Role::Call && !parents.contains(it))
+}
+
 fn complete_means_no_open_end(evidence: &Evidence) -> Result<(), String> {
     evidence.each(State::Complete, |history, trace, _| {
         let links = history.links.iter().filter(|it| it.1 <= trace.read_at);
         !has_open_end(history, trace, &Vec::from_iter(links.map(|it| it.0)))
+            && !has_unanswered_call(history, trace)
     })
 }
 
@@ -78,6 +86,7 @@ fn complete_means_no_open_end(evidence: &Evidence) -> Result<(), String> {
 fn an_open_end_is_stated_truthfully(evidence: &Evidence) -> Result<(), String> {
     evidence.each(State::OpenEnded, |history, trace, label| {
         (has_open_end(history, trace, &[])
+            || has_unanswered_call(history, trace)
             || lacks_of(history, trace, &[]).contains(&Lack::FurtherAttempt))
             && !label.absentees.is_empty()
     })

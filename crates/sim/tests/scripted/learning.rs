@@ -122,6 +122,28 @@ fn every_trace_that_lacks_the_span_of_a_failing_pod_is_marked_and_the_later_ones
     }
 }
 
+/// The waits of the first twenty have been in vain at about 50 s. The trace of 40 s stays held after that.
+#[test]
+fn a_trace_that_has_taken_its_hold_for_a_lossy_peer_says_so() {
+    let script = taught_by(served_call).sdk_trace(&replied(40.0)).sdk_trace(&replied(60.0));
+    let script = (0..20).fold(script, |it, _| it.sdk_trace(&replied(20.0)));
+    let record = busy(script, 90).true_clocks().check();
+    let (expired, prompt) = (marked(&record, HoldExpired), marked(&record, NotAwaited));
+    assert!(expired.contains(&12) && !expired.contains(&13) && prompt.contains(&13), "{expired:?}");
+}
+
+/// The peer sends its span for every other call, so no trace waits for it.
+#[test]
+fn a_trace_whose_call_has_no_server_span_is_not_called_complete() {
+    let trace = |at: u32| match at % 2 {
+        0 => served_at(replied(at.into()), at.into()),
+        _ => replied(at.into()),
+    };
+    let counts =
+        (1..=40).fold(store(), |it, at| it.sdk_trace(&trace(at))).true_clocks().check().counts;
+    assert_eq!((counts.traces, counts.open_ended, counts.possibly_incomplete), (40, 20, 0));
+}
+
 /// One healthy trace in five loses its server span. That of the second failing trace is late, and so is that of the third.
 #[test]
 fn healthy_traces_show_that_waiting_is_in_vain_until_one_span_is_late() {
