@@ -6,7 +6,8 @@
 //!
 //! They must also give way before the disk is short, as retention then deletes traces early. So on a disk that is filling up, their
 //! pages may take only a quarter of its spare room, which allows for their copies in the saved tables. Beyond that the oldest go,
-//! with a warning, and a delayed span of one of their traces is not output.
+//! with a warning, and a delayed span of one of their traces is not output. Like traces, they do not give way to another program, which
+//! may free the space again in a moment.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -40,12 +41,24 @@ impl Leftovers {
         *self.unaffordable_below.lock().unwrap()
     }
 
-    /// Gives up those that do not fit `disk`, from which the room for the log is taken already.
-    pub async fn fit_to(&self, store: &Store, disk: Disk) -> Result<(), StoreError> {
-        if disk.spare_bytes() > disk.total_bytes / 4 || !self.listings.allows() {
+    /// Gives up those that do not fit `disk`, of which `set_aside_bytes` are for the log.
+    pub async fn fit_to(
+        &self,
+        store: &Store,
+        disk: Disk,
+        set_aside_bytes: u64,
+    ) -> Result<(), StoreError> {
+        let spare_bytes = |disk: Disk| disk.less(set_aside_bytes).spare_bytes();
+        if spare_bytes(disk) > disk.total_bytes / 4 || !self.listings.allows() {
             return Ok(());
         }
-        let window = store.leftover_records_fit_from(disk.spare_bytes() / 4).await?;
+        let first_fitting = |disk| store.leftover_records_fit_from(spare_bytes(disk) / 4);
+        // To tell who has filled the disk takes long, so that is left until it matters.
+        if first_fitting(disk).await? <= self.unaffordable_below() {
+            return Ok(());
+        }
+        let Some(disk) = store.disk_without_others().await? else { return Ok(()) };
+        let window = first_fitting(disk).await?;
         if window > self.unaffordable_below() {
             *self.unaffordable_below.lock().unwrap() = window;
             if self.warnings.allows() {

@@ -249,7 +249,7 @@ impl Retainer {
             store.record_outflow(outflow).await?;
         }
         if let Some(disk) = store.disk().await? {
-            self.leftovers.fit_to(store, disk.less(self.set_aside_bytes(disk))).await?;
+            self.leftovers.fit_to(store, disk, self.set_aside_bytes(disk)).await?;
         }
         self.leftovers.sweep(store, [records_from.errors, records_from.sampled]).await
     }

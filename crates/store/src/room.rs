@@ -79,6 +79,31 @@ impl Store {
     /// Call it now and then while there is no shortage too, so that the room is recorded.
     pub async fn own_shortage_bytes(&self, set_aside_bytes: u64) -> Result<u64, StoreError> {
         let Some((disk, own)) = self.measure_usage().await? else { return Ok(0) };
+        let Some(taken) = self.lost_room(disk, &own).await? else { return Ok(0) };
+        let [of_blocks, of_inodes] = [(0, disk.blocks), (1, disk.inodes)].map(|(at, disk)| {
+            disk.less(set_aside_bytes).shortage_bytes().saturating_sub(taken[at])
+        });
+        // As many files must go as there are inodes lacking, and those are of the average size.
+        let files = of_inodes.div_ceil(disk.bytes_per_inode.max(1));
+        Ok(of_blocks.max(files * own.bytes.div_ceil(own.files.max(1))))
+    }
+
+    /// The store's disk as it would be without what other programs have taken, unless that is unknown. This visits all of its files.
+    pub async fn disk_without_others(&self) -> Result<Option<Disk>, StoreError> {
+        let Some((mut disk, own)) = self.measure_usage().await? else { return Ok(None) };
+        Ok(self.lost_room(disk, &own).await?.map(|[bytes, inode_bytes]| {
+            disk.blocks.free_bytes += bytes;
+            disk.inodes.free_bytes += inode_bytes;
+            disk.scarcer()
+        }))
+    }
+
+    /// How much of the room on `disk` other programs have taken, in blocks and by the account of inodes. It records the room.
+    async fn lost_room(
+        &self,
+        disk: Resources,
+        own: &Usage,
+    ) -> Result<Option<[u64; 2]>, StoreError> {
         let own_inode_bytes = own.files * disk.bytes_per_inode;
         let total_bytes = disk.blocks.total_bytes;
         let room = [disk.blocks.free_bytes + own.bytes, disk.inodes.free_bytes + own_inode_bytes];
@@ -86,7 +111,7 @@ impl Store {
         let recorded = recorded.filter(|it| it.total_bytes == total_bytes);
         let recorded = match recorded.map(|it| [it.bytes, it.inode_bytes.unwrap_or(it.bytes)]) {
             // Nothing shows who has filled this disk.
-            None if disk.scarcer().shortage_bytes() > 0 => return Ok(0),
+            None if disk.scarcer().shortage_bytes() > 0 => return Ok(None),
             recorded => recorded.unwrap_or_default(),
         };
         let most = [0, 1].map(|it| recorded[it].max(room[it]));
@@ -94,12 +119,7 @@ impl Store {
             let room = Room { bytes: most[0], inode_bytes: Some(most[1]), total_bytes };
             self.replace(&ROOM.into(), &Envelope::of_json(&room)).await?;
         }
-        let [of_blocks, of_inodes] = [(0, disk.blocks), (1, disk.inodes)].map(|(at, disk)| {
-            disk.less(set_aside_bytes).shortage_bytes().saturating_sub(most[at] - room[at])
-        });
-        // As many files must go as there are inodes lacking, and those are of the average size.
-        let files = of_inodes.div_ceil(disk.bytes_per_inode.max(1));
-        Ok(of_blocks.max(files * own.bytes.div_ceil(own.files.max(1))))
+        Ok(Some([0, 1].map(|it| most[it] - room[it])))
     }
 
     /// The store's disk, and how much `etg` keeps on it. If files come or go meanwhile, the room errs low.

@@ -347,6 +347,51 @@ fn the_lookback_is_not_shortened_for_another_program() {
     });
 }
 
+/// Has trace 1 output, and then deleted by retention. A healthy span of it is delayed until `meanwhile` is over.
+fn assert_a_delayed_span_is_output(meanwhile: impl FnOnce(&World, &Sender, &mut Process)) {
+    on_a_small_disk(|world, sender| {
+        let mut up =
+            world.up_receiving(sender, &format!("{FLAGS} --lookback 1s --retain-size 1MB"));
+        sender.send(&[exception(1)]);
+        await_trace(world, &mut up, 1);
+        // Its plan must be gone too, which takes a lookback.
+        for trace in 100..130 {
+            sender.send(&[padded(exception(trace))]);
+            await_trace(world, &mut up, trace);
+        }
+        up.runs_until("retention", || !cat(world, "").0.contains(&"1:1".into()));
+        meanwhile(world, sender, &mut up);
+        send_with_an_operator(world, sender, span(1, 2, 1, SpanKind::Internal));
+        send_with_an_operator(world, sender, exception(2));
+        up.runs_until("trace 2", || cat(world, "").0.contains(&"2:1".into()));
+        assert!(cat(world, "--late").0.contains(&"1:2".into()), "the delayed span is lost");
+    });
+}
+
+#[test]
+fn no_deleted_trace_is_forgotten_for_another_program() {
+    assert_a_delayed_span_is_output(|world, _, _| {
+        let free_bytes = etg_store::Disk::of(&world.path("store")).unwrap().free_bytes;
+        fs::write(world.path("store/other"), vec![1; free_bytes as usize - 6_000_000]).unwrap();
+        linger(12);
+        fs::remove_file(world.path("store/other")).unwrap();
+    });
+}
+
+#[test]
+fn nor_is_one_forgotten_for_the_records_of_a_burst() {
+    assert_a_delayed_span_is_output(|_, sender, up| {
+        for first in (1_000..1_000_000).step_by(1_000) {
+            sender.try_send(&Vec::from_iter((first..first + 1_000).map(exception)));
+            if up.stderr().contains("deleted traces are forgotten early") {
+                break;
+            }
+            std::thread::sleep(std::time::Duration::from_millis(100));
+        }
+        linger(5);
+    });
+}
+
 /// The other program leaves room to record a deletion, as one does that fills the disk bit by bit.
 #[test]
 fn no_trace_is_deleted_to_make_room_for_another_program() {
