@@ -1,6 +1,6 @@
 # MK1. A peer becomes usual by chance, and stays so for a day
 
-**Status:** fixed in version 16
+**Status:** partly fixed in version 16
 
 **Found by** an independent check of waits and marks without a fault.
 
@@ -12,6 +12,8 @@
 
 **What failed.** The first fix let the failing traces confirm the verdict after one wait. But while a span is awaited, the traces without it are counted a hold later, so 14 of the 40 peers were still confirmed. It now takes four waits.
 
-**Cost.** If a pod loses its spans while its peer's verdict is provisional, those traces soon say "No span from …" without a mark. One in 170 peers of 60% begins with ten in a row, and still counts as usual for a day. A new leader takes every verdict for sure.
+**Still open.** The check still finds one peer of 40 that counts as usual. Its first ten traces all had the span, and nothing tells that from a reliable peer that begins to lose spans. One in 170 peers of 60% begins so.
+
+**Cost.** If a pod loses its spans while its peer's verdict is provisional, those traces soon say "No span from …" without a mark. A new leader takes every verdict for sure.
 
 **Tests.** The planner's `peers_do_not_stay_usual_by_chance` and `a_peer_that_has_surely_sent_most_spans_stays_usual_through_any_loss`.
