@@ -55,6 +55,20 @@ Copies on several machines were told from the folder that may rotate by the numb
 | Backups, freeing the start | 56 | Halts, and zeros or copies that are read |
 | All | 60 | |
 
+Fresh seeds then found four more faults, each in about one seed of 200:
+
+| Finding | Fix |
+|---|---|
+| A file had only a newline when it was truncated under a writer that does not append. One zero was no hole, so the next record was malformed | In text, any zeros at the start are a hole |
+| A cleaner deleted the copy before the cluster had seen that truncation, and the hole passed for a freed start | A hole over the cursor is a truncation if nothing before the cursor is needed |
+| A backup that ends within a record stood in, while the whole copy was compressed. Once that was back, the record was cut in two | The extent then ends before that record |
+| An empty file was copied, and its first lines were indexed before it was truncated | A fresh file with a rotated name holds the cut up beside one that has had no span |
+
+## What a look costs
+
+With 16 collectors on 256 busy files, all nodes took 7.1 s of CPU in 15 s, beside 7.2 s before and 5.1 s with the release 436a3c48, which follows no rotation. That is one run each, of a development build beside release builds, on a busy machine.
+Four of five looks were those with which collectors watch whether the streams are available. They now only check that the open files are still there, if a whole look is under 2 s old. A look also reads the folder's names once, where it read them twice.
+
 ## Cost
 
 - A new compressed file that is no gzip may mark traces needlessly, and so does a file that appears with a rotated name beside one that had no span yet.
@@ -65,5 +79,5 @@ Copies on several machines were told from the folder that may rotate by the numb
 ## Left as it is
 
 - Anchors are evidence and no proof. An edit between two of them goes unseen, and an archived piece that begins at none is read again.
-- A file that is made and deleted between two looks leaves no sign.
+- A file that is made and deleted between two looks leaves no sign ([KA8](bugs/ka8-lines-that-leave-no-sign.md)).
 - With a reach in lines, the order of generations still goes by names and times.

@@ -1,6 +1,6 @@
 # FE15 and FE18. A file that is away is no outage, and a restarted collector never finds its files
 
-**Status:** partly fixed. FE15 is fixed, and one of FE18's two causes.
+**Status:** fixed. [SR19](sr19-late-revision.md) has the fix of FE18's second cause, [SR7](sr7-deleting-a-spent-file.md) narrows the wait for a file, and [KC5](ka8-lines-that-leave-no-sign.md) has the seed.
 
 **Found by** [an independent check](../check-of-early-sending-and-keeping.md#findings). Both came with rotating files, so the release 436a3c48 has neither.
 

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_core::FileMap;
-use etg_planner::Task;
+use etg_planner::{Cause, Failure, Task};
 use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CopyId};
 use etg_source::{Change, Ends, Followed, PackedMap, Query};
@@ -91,6 +91,9 @@ impl Driver<'_> {
                 (followed, _) => {
                     if followed != Followed::Undecided {
                         keeper.set(self.newest_file_map().await?);
+                        let reason =
+                            "a collector knows of another map of the files than the store".into();
+                        self.on_delay(Task::QueryEnds)(Failure { cause: Cause::Store, reason });
                     }
                     sleep(UNDECIDED_INTERVAL).await;
                     continue;

@@ -59,6 +59,8 @@ const CATCH_UP_INTERVAL: Duration = Duration::from_millis(25);
 const UNFINISHED_FOR_MAX: Duration = Duration::from_secs(15);
 /// A folder that is changing is looked at so many times in a row.
 const LOOKS_MAX: u32 = 16;
+/// A collector that takes turns at the leader's queries has a view that is younger than this.
+const VIEW_AGE_MAX: Duration = Duration::from_secs(2);
 
 /// A folder with the files of the streams. Files are opened anew for each request, so that a
 /// replacement is noticed. They are read on the caller's thread, as they are nearly always in the
@@ -191,6 +193,7 @@ impl Files {
     }
 
     async fn look(&self, purpose: Purpose) -> Result<Arc<View>, SourceError> {
+        let is_fitting = purpose == Purpose::Fit;
         let mut tracker = self.tracker.clone().lock_owned().await;
         let looking = async move {
             let mut looked = tracker.look(&purpose).await;
@@ -212,12 +215,13 @@ impl Files {
                 looked => looked.map_err(io::Error::from)?,
             },
         };
-        let view = Arc::new(looked.map_err(|error| match error {
+        let view = looked.map_err(|error| match error {
             LookError::Folder(error) => error.into(),
             LookError::Source(error) => error,
-        })?);
-        // Blocks are made only under a map that is stored.
-        if !view.is_revised {
+        })?;
+        let view = Arc::new(View { made_at: Some(Instant::now()), ..view });
+        // Blocks are made only under a map that is stored. A command that checks the fit makes none, and goes on to check cursors.
+        if !view.is_revised || is_fitting {
             *self.view.lock().unwrap() = Some(view.clone());
         }
         Ok(view)
@@ -229,6 +233,17 @@ impl Files {
             Some(view) => Ok(view),
             None => self.look(Purpose::Read { in_doubt: false }).await,
         }
+    }
+
+    /// The last view, if it is recent, its open files are still there, and cuts are made only of [followed](Source::follow) ends.
+    /// That tells whether the streams are available, without a look at every rotated file.
+    fn recent_view(&self) -> Option<Arc<View>> {
+        let view = self.view.lock().unwrap().clone()?;
+        let mut open = view.map.streams.iter().filter_map(FileChain::open_extent);
+        let is_valid = self.revises(&view)
+            && view.made_at?.elapsed() < VIEW_AGE_MAX
+            && open.all(|it| view.holder(it.1).is_some_and(|it| it.entry.path.exists()));
+        is_valid.then(|| view.clone())
     }
 
     /// For each stream, whether it has ended.
@@ -314,7 +329,7 @@ impl Files {
             return Err(io::Error::from(io::ErrorKind::PermissionDenied).into());
         }
         // Half a first span could not be told from that of another file, should this one be truncated.
-        let known = match self.revises(view) {
+        let known = match self.revises(view) && seen.facts.gzip.is_none() {
             true => seen.facts.head.as_ref().map_or(0, |_| seen.facts.settled),
             false => seen.facts.length,
         };
@@ -485,7 +500,10 @@ impl Source for Files {
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
         let is_stopped = self.is_stopped()?;
-        let view = self.look(Purpose::Read { in_doubt: false }).await?;
+        let view = match self.recent_view() {
+            Some(view) => view,
+            None => self.look(Purpose::Read { in_doubt: false }).await?,
+        };
         self.ends_in(&view, streams, (is_stopped, false)).await
     }
 

@@ -33,7 +33,7 @@ use super::copies::{CopyWatch, Likeness};
 use super::ending::Names;
 use super::facts::Seen;
 use super::generations;
-use super::listing::Listing;
+use super::listing::{IDLE_MIN, Listing};
 use super::naming::{Rank, is_stream, rank_in};
 use super::recognising::{Found, Holder, Original, Other, is_live};
 use crate::source::Change;
@@ -268,7 +268,8 @@ impl<'a> Account<'a> {
         };
         let is_over = self.is_over || self.names.is_done(&family);
         // Until a file has a span, nothing tells whether it is a copy.
-        let has_waited = seen.is_idle() || !is_rotated && seen.age >= ALIKE_MAX;
+        let has_waited =
+            seen.is_idle() || seen.age >= if is_rotated { IDLE_MIN } else { ALIKE_MAX };
         let is_due = facts.has_content && has_waited
             || facts.length > facts.hole && (is_over || facts.is_unreadable);
         if facts.first_span.is_some() || is_due {
@@ -277,7 +278,9 @@ impl<'a> Account<'a> {
         if !is_rotated || !seen.is_idle() {
             // It may be all that was copied of a file that has had no span until now.
             let live = self.listing().entries.get(&family).filter(|it| it.length > entry.length);
-            let is_copy = is_rotated && live.is_some_and(|it| self.may_be_truncated(it, &seen));
+            let is_copy = is_rotated
+                && !has_waited
+                && live.is_some_and(|it| self.may_be_truncated(&family, it, &seen));
             self.leave_unplaced(&seen, if is_copy { Verdict::Undecided } else { Verdict::Pending });
         }
         if !is_rotated || earlier.is_some() {

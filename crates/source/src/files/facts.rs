@@ -237,8 +237,11 @@ impl Reading {
         }
         let length =
             if format == Format::OtlpProto { size } else { text_length(file, size, earlier)? };
-        let has_hole = length > 0 && first == [0; ZEROS_MIN as usize];
-        let hole = if has_hole { hole_bytes(file)?.unwrap_or(0) } else { 0 };
+        let hole = match first.iter().take_while(|&&it| it == 0).count() as u64 {
+            _ if length == 0 => 0,
+            ZEROS_MIN => hole_bytes(file)?.unwrap_or(0),
+            zeros => self.hole_of(zeros),
+        };
         let mut facts =
             beginning(hole, format, |bytes| read(file, bytes.start..bytes.end.min(length)))?;
         facts.length = length;
@@ -255,6 +258,11 @@ impl Reading {
             }
             _ => Ok(facts),
         }
+    }
+
+    /// How many of the `zeros` at its start are a hole. A few may be the length of a protobuf record.
+    fn hole_of(&self, zeros: u64) -> u64 {
+        if self.format == Format::OtlpProto && zeros < ZEROS_MIN { 0 } else { zeros }
     }
 
     fn end(&self, bytes: Range<u64>) -> io::Result<Option<End>> {
@@ -283,7 +291,7 @@ impl Reading {
             let (mut content, mut text) = (BufReader::new(content), Vec::new());
             // A file that is unfinished or damaged tells as much as it has.
             let zeros = skip_zeros(&mut content).unwrap_or(0);
-            facts = beginning(if zeros >= ZEROS_MIN { zeros } else { 0 }, self.format, |bytes| {
+            facts = beginning(self.hole_of(zeros), self.format, |bytes| {
                 let missing = bytes.end.saturating_sub(zeros + text.len() as u64);
                 _ = (&mut content).take(missing).read_to_end(&mut text);
                 Ok([&vec![0; (zeros - bytes.start) as usize], &text[..]].concat())

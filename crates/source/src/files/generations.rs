@@ -2,11 +2,11 @@
 //!
 //! Names alone cannot. logrotate's `a.log.2` is older than `a.log.1`, and Log4j's is newer. Times alone cannot either, as a file that
 //! is uncompressed or restored gets new ones. So a file comes later if its name says so, in the direction that older files show, or if
-//! its times show that it has had the stream's name after the open one. If its name calls it older and its times merely could be those of
-//! a later one, nothing proves its place, and the work halts. It also halts if a file's times may be those of a copy, and its first span
+//! its times show that it has had the stream's name after the open one. If its name calls it older, its times merely could be those of
+//! a later one and its first span is no newer, nothing proves its place, and the work halts. It also halts if a file's times may be those of a copy, and its first span
 //! is older than the open file's.
 
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::io;
 use std::time::{Duration, SystemTime};
 
@@ -29,6 +29,8 @@ pub struct Generations<'a> {
     begun_at: Option<SystemTime>,
     /// The unknown files that are new by their times, but whose first spans are older than its own.
     predating: Vec<&'a Entry>,
+    /// Those whose first spans are newer.
+    postdating: Vec<&'a Entry>,
     /// The file that has the stream's name.
     live: Option<&'a Entry>,
     /// No further live file will be made.
@@ -57,11 +59,12 @@ impl<'a> Generations<'a> {
             written_until,
             begun_at,
             predating,
+            postdating: Vec::new(),
             live,
             has_ended,
             counts_up,
         };
-        all.predating = all.find_predating(unknown, format)?;
+        all.date_by_spans(unknown, format)?;
         let is_higher = |rank: Option<Rank>| match (rank, rank_in(stream, &current.name)) {
             (Some(Rank::Numbered(other)), Some(Rank::Numbered(own))) => Some(other.0 > own.0),
             _ => None,
@@ -80,16 +83,19 @@ impl<'a> Generations<'a> {
         Ok(Self { counts_up, ..all })
     }
 
-    fn find_predating(&self, unknown: &[&'a Entry], format: Format) -> io::Result<Vec<&'a Entry>> {
-        let (mut predating, time) = (Vec::new(), |it: &Entry| first_time(&it.open()?.0, format));
-        let is_rotated = |it: &Entry| it.name != self.stream;
-        for &entry in unknown.iter().filter(|_| is_rotated(self.current)) {
-            if is_rotated(entry) && self.is_new(entry) {
-                let times = time(entry)?.zip(time(self.current)?);
-                predating.extend(times.is_some_and(|(its, own)| its < own).then_some(entry));
+    fn date_by_spans(&mut self, unknown: &[&'a Entry], format: Format) -> io::Result<()> {
+        let time = |it: &Entry| first_time(&it.open()?.0, format);
+        let (stream, current) = (self.stream, self.current);
+        for &entry in unknown.iter().filter(|it| it.name != stream && current.name != stream) {
+            if self.is_new(entry) {
+                match time(entry)?.zip(time(current)?).map(|(its, own)| its.cmp(&own)) {
+                    Some(Ordering::Less) => self.predating.push(entry),
+                    Some(Ordering::Greater) => self.postdating.push(entry),
+                    _ => {}
+                }
             }
         }
-        Ok(predating)
+        Ok(())
     }
 
     /// Whether `entry`, which has a name of the stream, comes after the open file.
@@ -185,12 +191,13 @@ impl<'a> Generations<'a> {
     }
 
     /// Whether it was begun once the open file had been renamed, and was renamed itself after its last line. So is the copy of an
-    /// old file that is renamed into the folder, which only its spans tell.
+    /// old file that is renamed into the folder, which only its spans tell. They also tell a later file that was
+    /// renamed within the clock tick of its last line.
     fn was_live(&self, entry: &Entry) -> bool {
         self.is_timely(entry)
-            && began(entry) >= self.current.changed
-            && entry.changed > entry.modified
             && !self.predating.contains(&entry)
+            && (began(entry) >= self.current.changed && entry.changed > entry.modified
+                || self.postdating.contains(&entry))
     }
 
     fn is_later_by_name(&self, rank: Option<Rank>) -> bool {

@@ -101,6 +101,8 @@ struct Known<'a> {
     checksums: Vec<Sample>,
     /// It has had at least so many bytes that matter.
     length: u64,
+    /// It is open, the leader's cursor is among the checksums, and nothing before that is needed.
+    is_spent: bool,
 }
 
 impl Known<'_> {
@@ -172,6 +174,7 @@ impl<'a> Search<'a> {
         }
         self.find_originals(&known, &mut found)?;
         for known in known.values() {
+            self.find_by_cursor(known, &mut found)?;
             self.find_stand_in(known, &mut found)?;
             if depth == Depth::All && self.is_timed {
                 self.find_spanless_bytes(known, &mut found)?;
@@ -193,20 +196,22 @@ impl<'a> Search<'a> {
                 Usage::ReadUntil(end) => end,
                 _ => checksums.iter().map(|it| it.bytes.end).max().unwrap_or(0),
             };
-            all.insert(id, Known { id, file, chain: None, checksums, length });
+            all.insert(id, Known { id, file, chain: None, checksums, length, is_spent: false });
         }
         for (stream, chain) in self.map.chains() {
             let Some((extent, id)) = chain.open_extent() else { continue };
             let known = all.get_mut(&id).expect("the map has every file that it names");
             known.chain = Some(chain);
             // No end is reported here before a file has checksums. So an earlier cursor is from a copy on another machine, which is ahead.
-            let progress =
-                self.progress.get(stream.index()).filter(|_| !known.checksums.is_empty());
+            // But a store from before there were maps has nothing else.
+            let is_own = !known.checksums.is_empty() || self.revises && self.map.revision == 0;
+            let progress = self.progress.get(stream.index()).filter(|_| is_own);
             let Some(progress @ StreamState { indexed, .. }) = progress else { continue };
             known.length = known.length.max(extent.byte_at(progress.claimed()));
             if indexed.check != 0 && indexed.offset > extent.offset {
                 let bytes = tail(extent.start, extent.byte_at(indexed.offset));
                 known.checksums.push(Sample { bytes, checksum: indexed.check });
+                known.is_spent = progress.needed_from >= progress.claimed();
             }
         }
         all
@@ -262,7 +267,7 @@ impl<'a> Search<'a> {
         found: &mut Found,
     ) -> io::Result<()> {
         let KnownFile { name, inode, left_in, .. } = known.file;
-        let is_unseen = known.chain.is_some() && known.checksums.is_empty();
+        let is_unseen = known.chain.is_some() && known.file.checksums().next().is_none();
         let by_name = self.listing.entries.get(name).filter(|_| is_unseen).map(|it| it.inode);
         let Some(inode) = inode.or(by_name) else { return Ok(()) };
         let has_name = |names: &[&Entry]| names.iter().any(|it| it.name == *name);

@@ -325,6 +325,7 @@ impl Tracker {
             stored_file_count: stored.file_count,
             unplaced,
             losses,
+            made_at: None,
         })
     }
 

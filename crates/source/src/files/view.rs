@@ -5,6 +5,7 @@ use std::io;
 
 use etg_core::{FileChain, FileId, FileMap, KnownFile, StreamState, Usage};
 use etg_stream::{Offset, StreamId};
+use tokio::time::Instant;
 
 use super::account::Verdict;
 use super::facts::Seen;
@@ -19,6 +20,7 @@ pub struct View {
     pub map: FileMap,
     pub found: Found,
     pub listing: Listing,
+    pub made_at: Option<Instant>,
     /// What the leader had last said of the streams.
     pub progress: Vec<StreamState>,
     /// Whether this is the folder whose rotations the map follows, and not a copy.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use etg_core::{FileMap, KnownFile, Usage};
-use etg_source::{Files, Followed, Naming, PackedMap, Query, Source};
+use etg_source::{Change, Files, Followed, Naming, PackedMap, Query, Source};
 use etg_span::Format;
 use etg_stream::{Cursor, Framing, StreamId};
 use flate2::Compression;
@@ -254,6 +254,50 @@ async fn with_a_reach_in_lines_a_backup_is_no_later_generation() {
     site.rename("a.log", "a.log.1");
     site.make("a.log", line('c'));
     assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn with_a_reach_in_lines_a_file_that_was_empty_and_is_compressed_is_not_skipped() {
+    let site = Site::with_line(&["a.log"], false, "").await;
+    site.make("a.log.2.gz", gzip(&lines("ab")));
+    let written = fs::metadata(site.path("a.log.2.gz")).unwrap().modified().unwrap();
+    site.make("a.log.1", line('c'));
+    site.make("next", line('d'));
+    site.rename("next", "a.log");
+    assert_eq!(site.start().await, Err(Change::CompressedUnread("a.log.2.gz".into()).into()));
+    site.make("a.log.2", lines("ab"));
+    File::open(site.path("a.log.2")).unwrap().set_modified(written).unwrap();
+    fs::remove_file(site.path("a.log.2.gz")).unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn a_copy_that_turns_up_after_its_original_was_passed_over_has_the_extents_of_that() {
+    let site = Site::with_line(&["a.log"], true, &lines("ab")).await;
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", line('c'));
+    site.placed().await;
+    for name in ["a.log.1", "a.log"] {
+        fs::remove_file(site.path(name)).unwrap();
+        site.make("a.log", line('d'));
+        site.placed().await;
+    }
+    site.make("a.log.3", lines("ab"));
+    assert_eq!(site.placed().await[0], ("a.log.3".into(), 0..2 * LENGTH));
+}
+
+#[tokio::test]
+async fn a_store_from_before_there_were_maps_finds_its_rotated_file_by_the_cursor() {
+    for is_timed in [false, true] {
+        let mut site = Site::with_line(&["a.log"], is_timed, &lines("ab")).await;
+        let (files, maps) = (collector(&site).stored_inventory().await.unwrap(), Maps::default());
+        *maps.1.lock().unwrap() = files.cursor_at(StreamId(0), 2 * LENGTH).unwrap();
+        site.set.catalog = Some(Arc::new(maps));
+        site.rename("a.log", "a.log.2");
+        site.make("a.log.1", lines("cd"));
+        site.make("a.log", line('e'));
+        assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log.1", "a.log"]]);
+    }
 }
 
 /// So a slow store is no outage of the streams, and a collector that is paused meanwhile changes nothing.

@@ -426,6 +426,16 @@ async fn with_a_reach_in_lines_an_old_file_that_is_copied_and_renamed_during_a_r
     }
 }
 
+/// The times of the second file do not show that it was renamed after its last line.
+#[tokio::test]
+async fn with_a_reach_in_lines_newer_spans_prove_that_the_numbers_count_upwards() {
+    let site = site_begun_at_500().await;
+    site.rename("a.log", "a.log.1");
+    site.write("a.log.2", &LINE.replace("a|1|", "c|600|"));
+    site.write("a.log", &LINE.replace("a|1|", "d|700|"));
+    assert_eq!(site.start().await.unwrap(), [["a.log.1", "a.log.2", "a.log"]]);
+}
+
 /// The numbers count upwards, which no file shows.
 #[tokio::test]
 async fn with_a_reach_in_lines_an_old_file_with_a_lower_number_and_new_times_is_not_read() {

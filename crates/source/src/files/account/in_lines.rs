@@ -6,13 +6,16 @@ use std::io;
 use etg_core::Usage;
 
 use super::{Account, Verdict};
-use crate::files::content::has_line;
+use crate::files::content::{has_line, read};
 use crate::files::facts::Seen;
-use crate::files::generations::Generations;
+use crate::files::generations::{Generations, begun_nanos};
 use crate::files::listing::Entry;
 use crate::files::naming::{in_transit, is_stream, rank_in};
 use crate::files::recognising::Holder;
 use crate::source::Change;
+
+/// No tool but gzip, which adds the name, makes more bytes of an empty file.
+const COMPRESSED_EMPTY_BYTES_MAX: u64 = 32;
 
 impl Account<'_> {
     /// Follows rotations under a reach in lines. It goes on after a forbidden change, so that `etg positions` still names all files.
@@ -61,6 +64,10 @@ impl Account<'_> {
                 changes.push(Change::NewFile(current.name));
                 continue;
             }
+            if let Some(skipped) = self.compressed_before(stream, &current)? {
+                changes.push(Change::CompressedUnread(skipped));
+                continue;
+            }
             let current = (&current, broken.is_empty());
             changes.extend(self.follow_generations(stream, current, &mut unknown, &seen)?);
         }
@@ -74,6 +81,27 @@ impl Account<'_> {
         self.map.empty_names.extend(unknown.iter().map(|it| it.name.clone()));
         self.forget_gone_files();
         Ok(Ok(()))
+    }
+
+    /// If the open file of `stream` was empty and is gone, `current` has taken its place. This is then a compressed file with
+    /// lines that were written since.
+    fn compressed_before(&self, stream: usize, current: &Entry) -> io::Result<Option<String>> {
+        let chain = &self.map.streams[stream];
+        let known = chain.open_extent().and_then(|it| self.stored.files.get(&it.1));
+        let replaced = known.filter(|it| {
+            it.checksums().next().is_none() && it.inode.is_some_and(|it| it != current.inode)
+        });
+        let Some(begun) = replaced.and_then(|it| it.begun_nanos) else { return Ok(None) };
+        for (_, entry) in self.listing().compressed_rotations(&chain.name) {
+            // A gzip file ends with the length of its content.
+            if begun_nanos(entry) >= Some(begun)
+                && entry.length > COMPRESSED_EMPTY_BYTES_MAX
+                && read(&entry.open()?.0, entry.length - 4..entry.length)? != [0; 4]
+            {
+                return Ok(Some(entry.name.clone()));
+            }
+        }
+        Ok(None)
     }
 
     /// Takes the files of `stream` out of the `unknown` ones, and appends those that come after its `current` one, which may not be intact.

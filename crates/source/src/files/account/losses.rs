@@ -48,7 +48,23 @@ impl Account<'_> {
             let (name, progress) = (&self.stored.files[&id].name, self.progress(stream));
             let mut loss = self.found.truncated.contains_key(&id).then_some("was truncated");
             match self.holder(id).cloned() {
-                Some(copy) if loss.is_some() => self.close(stream, &copy),
+                Some(copy) if loss.is_some() => {
+                    // The rest of a record that it cuts off may be in a compressed copy.
+                    let is_packed = |it: &Other| {
+                        it.seen.is_compressed()
+                            && it.copy_of.as_ref().is_some_and(|it| it.id == Some(id))
+                    };
+                    let whole = copy
+                        .facts
+                        .end
+                        .as_ref()
+                        .map(|it| it.whole)
+                        .filter(|&it| it >= extent.byte_at(progress.claimed()));
+                    match whole.filter(|_| self.found.others.iter().any(is_packed)) {
+                        Some(whole) => self.close_at(stream, whole),
+                        None => self.close(stream, &copy),
+                    }
+                }
                 Some(_) => {}
                 None => {
                     let is_needed = is_needed(&self.map.files[&id], &extent, &progress);

@@ -59,8 +59,12 @@ impl Account<'_> {
         let (name, facts) = (&seen.entry.name, &seen.facts);
         let is_read = self.names.naming.matches(name);
         let may_be_copy = is_rotated && self.stored.revision > 0;
-        if may_be_copy && self.listing().family(&family).any(|it| self.may_be_truncated(it, &seen))
-        {
+        let born = generations::born(&seen.entry);
+        let mut originals = self.listing().entries.values().filter(|it| {
+            it.name == family
+                || born.is_some_and(|born| born <= it.modified) && is_older(it, &seen.entry)
+        });
+        if may_be_copy && originals.any(|it| self.may_be_truncated(&family, it, &seen)) {
             self.mark_loss(
                 &family,
                 format!("{family} may have been copied to {name} and truncated"),
@@ -86,14 +90,9 @@ impl Account<'_> {
         self.append(stream, id, end.max(facts.start));
     }
 
-    /// Whether the file of `entry` may have been copied to the `rotated` one, and then truncated. It is older, and yet comes later by
+    /// Whether the file of `entry` may have been copied to the `rotated` one of its `family`, and then truncated. It is older, and yet comes later by
     /// its name. Nor is it known to have kept its first span.
-    pub(super) fn may_be_truncated(&self, entry: &Entry, rotated: &Seen) -> bool {
-        let is_written_since = || {
-            let family = self.names.naming.family(&entry.name);
-            generations::born(&rotated.entry).is_some_and(|it| it <= entry.modified)
-                && rank_in(&family, &entry.name) > rank_in(&family, &rotated.entry.name)
-        };
+    pub(super) fn may_be_truncated(&self, family: &str, entry: &Entry, rotated: &Seen) -> bool {
         let is_anchored = |id| {
             self.stored
                 .files
@@ -103,7 +102,7 @@ impl Account<'_> {
         let is_copy = |it: &Other| it.seen.entry.key() == entry.key() && it.copy_of.is_some();
         is_older(entry, &rotated.entry)
             && entry.key() != rotated.entry.key()
-            && (self.is_live(&entry.name) || is_written_since())
+            && rank_in(family, &entry.name) > rank_in(family, &rotated.entry.name)
             && !self
                 .found
                 .holders

@@ -5,9 +5,37 @@ use std::io;
 
 use super::{Found, Holder, Known, Other, Search};
 use crate::files::facts::{Finding, Seen};
+use crate::files::generations::begun_nanos;
 use crate::files::naming::{Rank, is_stream, rank_in};
 
 impl Search<'_> {
+    /// Finds a `known` file of a store from before there were maps, if it has rotated since it was last read. Only the cursor tells it.
+    pub(super) fn find_by_cursor(&mut self, known: &Known, found: &mut Found) -> io::Result<()> {
+        if self.map.revision > 0
+            || known.checksums.is_empty()
+            || found.holders.contains_key(&known.id)
+        {
+            return Ok(());
+        }
+        for (place, Other { seen, copy_of }) in found.others.iter().enumerate() {
+            if copy_of.is_none()
+                && rank_in(&known.file.name, &seen.entry.name).is_some()
+                && !seen.facts.is_unreadable
+                && self.compare(seen, known)?.has(Finding::Same)
+            {
+                // Unless the file in its place is older, it was renamed, and not copied.
+                let born = seen.entry.inode.born_nanos;
+                found
+                    .truncated
+                    .retain(|id, it| *id != known.id || it.seen.entry.inode.born_nanos < born);
+                let Other { seen, .. } = found.others.remove(place);
+                found.holders.insert(known.id, Holder { seen, broken: Vec::new() });
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// Gives a `known` file the best of its copies as its holder, if it needs one.
     pub(super) fn find_stand_in(&mut self, known: &Known, found: &mut Found) -> io::Result<()> {
         let is_candidate = |Other { seen, copy_of }: &Other| {
@@ -47,7 +75,11 @@ impl Search<'_> {
         // The hole that a truncation leaves ends where the file did, which is not before the end of its copy.
         let is_freed = freed.is_some_and(|freed| match &copy {
             Some((_, copy)) => freed.seen.facts.hole < copy.facts.length,
-            None => !found.others.iter().any(is_packed),
+            // If the hole has needed bytes, the store may be a restored one, and an operator must give them up.
+            None => {
+                !(found.others.iter().any(is_packed)
+                    || self.may_lose_files && (known.is_spent || known.is_spanless()))
+            }
         });
         let complete = copy.as_ref().filter(|it| !is_freed && it.1.facts.length >= known.length);
         let place = match complete {
@@ -81,10 +113,11 @@ impl Search<'_> {
             // A file that has gone before it had a byte is followed by the next one that was written under its name.
             let born = known.file.inode.and_then(|it| it.born_nanos);
             let ranked = others().filter_map(|(place, Other { seen: Seen { entry, .. }, .. })| {
-                let is_later = entry.name == known.file.name
-                    || born.is_some() && entry.inode.born_nanos >= born;
+                // One that is uncompressed is born anew, but keeps the time of its last write.
+                let begun = entry.inode.born_nanos.and(begun_nanos(entry));
+                let is_later = entry.name == known.file.name || born.is_some() && begun >= born;
                 let rank = rank_in(&chain.name, &entry.name).filter(|_| is_later)?;
-                Some((rank == Rank::Live, entry.inode.born_nanos, rank, place))
+                Some((rank == Rank::Live, begun, rank, place))
             });
             return Ok(ranked.min().map(|it| it.3));
         }
