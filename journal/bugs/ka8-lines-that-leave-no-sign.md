@@ -40,3 +40,8 @@ An open descriptor would close that gap while a collector runs, where it lasts 0
 
 A store of 436a3c48 has no map. If its files rotated between that release's stop and the first start of a later one, that refused to start, as the stream had "shrunk". The check V24 showed it, also at fcd142e4. The fix of a lagging copy had stopped the cursor from counting for a file without checksums.
 It counts again while a store has no map. The test is `a_store_from_before_there_were_maps_finds_its_rotated_file_by_the_cursor`.
+
+## A generation that is set aside
+
+With a reach in lines and logrotate's `renamecopy`, one run of the check FE7 lost 98 of 1,725 failing traces in silence. By the code, the open file had been replaced by its copy while the collectors were paused, and so had no times to compare with. The next generation, seen as `NAME.tmp`, then passed for an old file. The run's folder was not kept to confirm that.
+Such a file is now later than any rotated one, unless its spans are older. A copy that has no span yet is no longer excluded, and `etg positions` lists a fresh copy of a rotated file. The test is `with_a_reach_in_lines_a_file_that_is_set_aside_follows_a_copy_with_new_times`.

@@ -322,7 +322,7 @@ impl Site {
             let rotated = self.rotated_names();
             let Some(name) = self.random.choice(rotated) else { return };
             self.compress(&name);
-        } else if self.allows(Operation::Truncate) {
+        } else if self.allows(Operation::Truncate) && self.writers[number].appends {
             let name = self.writers[number].name.clone();
             println!("{name} is truncated without a copy");
             leaves_sign = !self.records_in(&name).is_disjoint(read);

@@ -88,6 +88,7 @@ impl<'a> Account<'a> {
         self.settle_closed_files();
         self.settle_passing_files(&missing_since, timers, now);
         self.settle_compressed_files();
+        self.keep_fresh_copies();
         let mut newcomers = Vec::new();
         self.map.unread.clear();
         for other in self.found.others.clone().into_iter().filter(|it| !it.seen.is_compressed()) {
@@ -145,6 +146,21 @@ impl<'a> Account<'a> {
     fn leave_unplaced(&mut self, seen: &Seen, verdict: Verdict) {
         let names = seen.aliases.iter().chain([&seen.entry.name]);
         self.unplaced.extend(names.map(|it| (it.clone(), verdict)));
+    }
+
+    /// A fresh copy of a rotated file may take the place of that next, as with logrotate's `renamecopy`. So no cleaner may delete it.
+    fn keep_fresh_copies(&mut self) {
+        let is_fresh = |Other { seen, copy_of }: &&Other| {
+            let original = copy_of.as_ref().and_then(|it| it.seen.as_ref());
+            !seen.is_idle()
+                && !seen.is_compressed()
+                && original.is_some_and(|it| !self.is_live(&it.entry.name))
+        };
+        for seen in
+            Vec::from_iter(self.found.others.iter().filter(is_fresh).map(|it| it.seen.clone()))
+        {
+            self.leave_unplaced(&seen, Verdict::Pending);
+        }
     }
 
     /// Brings the map up to date with the files that it knows already.

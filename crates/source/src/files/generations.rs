@@ -103,7 +103,12 @@ impl<'a> Generations<'a> {
         let is_old = is_restored(entry) && !self.is_new(entry);
         let is_later_by_name = match [entry, self.current].map(|it| rank_in(self.stream, &it.name))
         {
-            [None, _] => self.is_timely(entry),
+            // A file that is set aside to be copied was the live one until now.
+            [None, _] => {
+                self.current.name != self.stream
+                    && self.is_new(entry)
+                    && !self.predating.contains(&entry)
+            }
             [_, None] => self.is_new(entry),
             [rank, _] => !is_old && self.is_later_by_name(rank) && !self.is_misnamed(entry),
         };

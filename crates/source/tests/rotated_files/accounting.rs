@@ -300,6 +300,33 @@ async fn a_store_from_before_there_were_maps_finds_its_rotated_file_by_the_curso
     }
 }
 
+/// logrotate's `renamecopy` has replaced the open file by its copy, and has set the next one aside.
+#[tokio::test]
+async fn with_a_reach_in_lines_a_file_that_is_set_aside_follows_a_copy_with_new_times() {
+    let site = Site::new(&["a.log"], false).await;
+    site.make("a.log.tmp", line('b'));
+    site.make("a.log.2", LINE);
+    site.make("next", line('c'));
+    site.rename("next", "a.log");
+    assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log.tmp", "a.log"]]);
+    for copied in ["", &line('b')] {
+        site.write("a.log.1", copied);
+        site.start().await.unwrap();
+        assert!(collector(&site).inventory().await.unwrap().awaited().eq(["a.log.1"]));
+    }
+    fs::remove_file(site.path("a.log.tmp")).unwrap();
+    assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn a_truncation_without_a_copy_is_seen_before_anything_was_indexed_although_it_leaves_a_hole()
+{
+    let site = Site::new(&["a.log"], true).await;
+    site.write("a.log", &("\0".repeat(LINE.len()) + &line('b')));
+    let placed = site.placed().await;
+    assert!(placed == [("a.log".into(), LENGTH..2 * LENGTH)], "the hole is read as part of a line");
+}
+
 /// So a slow store is no outage of the streams, and a collector that is paused meanwhile changes nothing.
 #[tokio::test(start_paused = true)]
 async fn a_collector_proposes_a_revision_without_a_request_to_the_store() {

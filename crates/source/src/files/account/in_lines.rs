@@ -21,6 +21,7 @@ impl Account<'_> {
     /// Follows rotations under a reach in lines. It goes on after a forbidden change, so that `etg positions` still names all files.
     pub fn in_lines(&mut self) -> io::Result<Result<(), Change>> {
         self.note_holders();
+        self.keep_fresh_copies();
         let mut changes = Vec::new();
         for (id, Holder { seen: Seen { entry, facts, .. }, .. }) in &self.found.holders {
             match self.map.files[id].usage {
@@ -140,6 +141,9 @@ impl Account<'_> {
         for entry in older {
             if self.names.naming.matches(&entry.name) {
                 unknown.push(entry);
+            } else if seen[&entry.name].facts.first_span.is_none() && !seen[&entry.name].is_idle() {
+                // It may be an unfinished copy of a file that is needed, and will be deleted next.
+                self.leave_unplaced(&seen[&entry.name], Verdict::Pending);
             } else if is_intact {
                 self.add_file(&seen[&entry.name], Usage::Ignored);
             }

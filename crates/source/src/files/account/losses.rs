@@ -183,7 +183,11 @@ impl Account<'_> {
         for (&id, file) in &self.stored.files {
             let Usage::ReadUntil(end) = file.usage else { continue };
             let loss = match (self.found.truncated.get(&id), self.found.holders.get(&id).cloned()) {
-                (Some(inode), _) if self.is_live(&inode.seen.entry.name) => "was truncated",
+                (Some(inode), _)
+                    if self.is_live(&inode.seen.entry.name) || self.is_live(&file.name) =>
+                {
+                    "was truncated"
+                }
                 // What it gains after it was cut short is new.
                 (_, Some(Holder { seen, broken }))
                     if !broken.is_empty() || seen.facts.length < end =>
