@@ -148,8 +148,9 @@ pub enum Usage {
     #[default]
     Open,
     /// Closed extents have, or have had, all that lies before this byte.
-    #[serde(alias = "copy_of")]
     ReadUntil(u64),
+    /// Only in a map of version 15: it has repeated the first so many bytes of another file.
+    CopyOf(u64),
     /// It is never read, as it was rotated before the store was made, or is an old file that has come back.
     Ignored,
 }
@@ -252,6 +253,16 @@ impl FileMap {
     /// The same map in today's form, which has the files that have left the folder among the others.
     #[must_use]
     pub fn upgraded(mut self) -> Self {
+        // A copy is known anew by the anchors of its original, if that is still there to get any.
+        let is_copy = |it: &KnownFile| matches!(it.usage, Usage::CopyOf(_));
+        for (id, copy) in Vec::from_iter(self.files.extract_if(.., |_, it| is_copy(it))) {
+            let is_original = |it: &KnownFile| {
+                it.usage != Usage::Ignored && it.samples.first() == copy.samples.first()
+            };
+            if !self.files.values().any(is_original) {
+                self.files.insert(id, KnownFile { usage: Usage::Ignored, ..copy });
+            }
+        }
         for file in std::mem::take(&mut self.departed) {
             self.add_file(KnownFile { left_in: Some(0), ..file });
         }

@@ -42,6 +42,9 @@ use crate::source::Change;
 const ALIKE_MAX: Duration = Duration::from_secs(2);
 /// A file has no more anchors than this, besides those at which copies in the folder begin.
 const ANCHORS_MAX: usize = 16;
+/// Beyond so many extents, the map forgets the oldest that are not needed, although a repair could use them. Slow files that take
+/// turns in a stream get one for each write.
+const EXTENTS_MAX: usize = 8_192;
 /// The map remembers so many files that have left the folder, and one more for each compressed file in it.
 const DEPARTED_MAX: usize = 1_024;
 
@@ -366,16 +369,35 @@ impl<'a> Account<'a> {
         self.file_mut(id).usage = Usage::Open;
     }
 
+    fn limit_extents(&mut self) {
+        if self.map.streams.iter().map(|it| it.extents.len()).sum::<usize>() <= EXTENTS_MAX {
+            return;
+        }
+        let share = EXTENTS_MAX / self.map.streams.len();
+        for stream in 0..self.map.streams.len() {
+            let spare = self
+                .passed_extents(stream)
+                .min(self.map.streams[stream].extents.len().saturating_sub(share));
+            self.map.streams[stream].extents.drain(..spare);
+        }
+    }
+
+    /// How many of the first extents of `stream` are not needed. The one before that which is being read is, as an unfinished window may yet read it.
+    fn passed_extents(&self, stream: usize) -> usize {
+        let (extents, needed_from) =
+            (&self.map.streams[stream].extents, self.progress(stream).needed_from);
+        extents.partition_point(|it| it.offset <= needed_from).saturating_sub(2)
+    }
+
     /// Notes which files have left the folder. It forgets the oldest of those that are no longer needed, and the extents before theirs.
     fn forget_gone_files(&mut self) {
         let (mut gone, revision) = (Vec::new(), self.stored.revision + 1);
         let copied = self.found.others.iter().filter_map(|it| it.copy_of.as_ref()?.id);
         let mut kept = BTreeSet::from_iter(copied);
         for (stream, chain) in self.map.streams.iter().enumerate() {
-            // The extent that is being read stays, and so does the one before, which an unfinished window may yet read.
-            let needed_from = self.progress(stream).needed_from;
-            let passed = chain.extents.partition_point(|it| it.offset <= needed_from);
-            kept.extend(chain.extents[passed.saturating_sub(2)..].iter().filter_map(|it| it.file));
+            kept.extend(
+                chain.extents[self.passed_extents(stream)..].iter().filter_map(|it| it.file),
+            );
         }
         for (id, file) in &mut self.map.files {
             if file.usage != Usage::Open && !self.found.holders.contains_key(id) {
@@ -398,6 +420,7 @@ impl<'a> Account<'a> {
             chain.extents.drain(..last.map_or(0, |last| last + 1));
         }
         self.map.files.retain(|id, _| !forgotten.contains(id));
+        self.limit_extents();
         self.map.empty_names.retain(|it| self.names.listing.entries.contains_key(it));
     }
 }

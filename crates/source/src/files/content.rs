@@ -56,11 +56,31 @@ pub fn repeats(original: &File, copy: &File, length: u64) -> io::Result<bool> {
 /// How many zeros `file` begins with, if those are a hole. Its owner may have freed its start, or have truncated it under a writer
 /// that does not append.
 pub fn hole_bytes(mut file: &File) -> io::Result<Option<u64>> {
-    // A hole of terabytes need not be read. Not every file system knows where one ends.
-    let data = rustix::fs::seek(file, rustix::fs::SeekFrom::Data(0)).unwrap_or(0);
-    file.seek(SeekFrom::Start(data))?;
-    let zeros = data + skip_zeros(&mut BufReader::new(file))?;
+    let length = file.metadata()?.len();
+    let mut zeros = length;
+    for data in data_in(file, length) {
+        file.seek(SeekFrom::Start(data.start))?;
+        let end = data.start + skip_zeros(&mut BufReader::new(file.take(data.end - data.start)))?;
+        if end < data.end {
+            zeros = end;
+            break;
+        }
+    }
     Ok((zeros >= ZEROS_MIN).then_some(zeros))
+}
+
+/// The ranges of a `file` of this `length` that are no holes, as one of terabytes must not be read. Not every file system knows them.
+fn data_in(file: &File, length: u64) -> impl Iterator<Item = Range<u64>> {
+    let mut end = 0;
+    std::iter::from_fn(move || {
+        let start = match rustix::fs::seek(file, rustix::fs::SeekFrom::Data(end)) {
+            Err(rustix::io::Errno::NXIO) => length,
+            found => found.unwrap_or(end),
+        };
+        let hole = rustix::fs::seek(file, rustix::fs::SeekFrom::Hole(start));
+        end = hole.ok().filter(|&it| it > start).map_or(length, |it| it.min(length));
+        (start < length).then_some(start..end)
+    })
 }
 
 /// Moves `reader` past the zeros that come next, and counts them.
@@ -107,9 +127,12 @@ pub fn text_length(file: &File, length: u64, earlier: Option<u64>) -> io::Result
         }
         return Ok(end);
     }
-    for start in (0..length.div_ceil(STEP_BYTES)).rev().map(|it| it * STEP_BYTES) {
-        if let Some(end) = last_text(start..length.min(start + STEP_BYTES))? {
-            return Ok(end);
+    for data in Vec::from_iter(data_in(file, length)).into_iter().rev() {
+        for step in (0..(data.end - data.start).div_ceil(STEP_BYTES)).rev() {
+            let start = data.start + step * STEP_BYTES;
+            if let Some(end) = last_text(start..data.end.min(start + STEP_BYTES))? {
+                return Ok(end);
+            }
         }
     }
     Ok(0)

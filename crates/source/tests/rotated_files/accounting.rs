@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use etg_core::{FileMap, KnownFile, Usage};
+use etg_core::{Extent, FileMap, KnownFile, StreamState, Usage};
 use etg_source::{Change, Files, Followed, Naming, PackedMap, Query, Source};
 use etg_span::Format;
 use etg_stream::{Cursor, Framing, StreamId};
@@ -325,6 +325,89 @@ async fn a_truncation_without_a_copy_is_seen_before_anything_was_indexed_althoug
     site.write("a.log", &("\0".repeat(LINE.len()) + &line('b')));
     let placed = site.placed().await;
     assert!(placed == [("a.log".into(), LENGTH..2 * LENGTH)], "the hole is read as part of a line");
+}
+
+#[tokio::test]
+async fn the_holes_of_another_programs_file_are_not_read() {
+    let site = Site::new(&["a.log"], true).await;
+    for (name, written_at) in [("lastlog", 1 << 20), ("faillog", (1 << 42) - 1)] {
+        let file = File::create(site.path(name)).unwrap();
+        file.set_len(1 << 42).unwrap();
+        file.write_all_at(&[0; 9], 0).and(file.write_all_at(b"x", written_at)).unwrap();
+    }
+    assert_eq!(site.placed().await, [("a.log".into(), 0..LENGTH)]);
+}
+
+#[tokio::test]
+async fn a_backup_that_version_15_has_recorded_is_not_read_when_it_is_refreshed() {
+    let site = Site::new(&["a.log"], true).await;
+    site.make("a.log.0", lines("b"));
+    site.placed().await;
+    let mut map = site.map().await;
+    let original = map.files.values().next().unwrap().samples.clone();
+    let backup = map.files.values_mut().last().unwrap();
+    (backup.usage, backup.samples, backup.anchors) = (Usage::CopyOf(LENGTH), original, Vec::new());
+    map.streams.truncate(1);
+    map.revision += 1;
+    site.set.catalog.as_ref().unwrap().propose(&map).await.unwrap();
+    ["a.log", "a.log.0"].into_iter().for_each(|it| site.write(it, &lines("ac")));
+    site.make_idle("a.log.0");
+    assert_eq!(site.placed().await, [("a.log".into(), 0..2 * LENGTH)]);
+}
+
+#[tokio::test]
+async fn a_file_that_has_aged_out_excuses_none_that_was_compressed_from_under_its_live_name() {
+    let site = Site::new(&["a.log", "b.log"], true).await;
+    site.make("a.log.1", line('b'));
+    site.make_idle("a.log.1");
+    site.make("c.log", line('c'));
+    site.placed().await;
+    fs::remove_file(site.path("a.log.1")).unwrap();
+    site.make("a.log.2.xz", "other bytes");
+    site.make("next", line('d'));
+    site.rename("next", "a.log");
+    let (catalog, mut map) = (site.set.catalog.as_ref().unwrap(), site.map().await);
+    // The rotated file was read to its end.
+    for extent in map.streams.iter_mut().filter_map(|it| it.extents.last_mut()) {
+        if let Some(file) =
+            map.files.get_mut(&extent.file.unwrap()).filter(|it| it.name == "a.log.1")
+        {
+            (extent.end, file.usage) = (Some(LENGTH), Usage::ReadUntil(LENGTH));
+        }
+    }
+    catalog.propose(&FileMap { revision: map.revision + 1, ..map }).await.unwrap();
+    site.placed().await;
+    assert_eq!(site.losses().await, 1);
+}
+
+#[tokio::test]
+async fn the_order_in_which_a_folder_was_copied_is_no_sign_of_a_truncation() {
+    let mut site = Site::new(&["a.log"], true).await;
+    let _earlier = std::mem::replace(&mut site.folder, tempfile::tempdir().unwrap());
+    for (name, trace) in [("a.log", 'c'), ("a.log.1", 'b'), ("a.log.2", 'a')] {
+        site.make(name, line(trace));
+    }
+    assert_eq!(site.start().await.unwrap(), [["a.log.2", "a.log.1", "a.log"]]);
+}
+
+#[tokio::test]
+async fn the_map_keeps_a_bounded_number_of_extents_that_are_not_needed() {
+    let (mut site, maps) = (Site::new(&["a.log"], true).await, Arc::new(Maps::default()));
+    let mut map = site.map().await;
+    let (open, extents) = (map.streams[0].extents[0], &mut map.streams[0].extents);
+    *extents = Vec::from_iter((0..10_000).map(|it| Extent {
+        offset: it * FileMap::STRIDE,
+        end: Some(0),
+        ..open
+    }));
+    extents[9_999].end = None;
+    let progress =
+        vec![StreamState { needed_from: 9_999 * FileMap::STRIDE, ..StreamState::default() }];
+    site.set.catalog = Some(maps);
+    let query = Query { revision: map.revision, map: Some(PackedMap::of(&map)), progress };
+    let followed = collector(&site).follow(&[StreamId(0)], query).await.unwrap();
+    let Followed::Revised(_, next, _) = followed else { panic!("{followed:?}") };
+    assert_eq!(next.unpack().unwrap().streams[0].extents.len(), 8_192);
 }
 
 /// So a slow store is no outage of the streams, and a collector that is paused meanwhile changes nothing.

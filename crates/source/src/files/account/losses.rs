@@ -284,6 +284,11 @@ impl Account<'_> {
             return true;
         }
         let family = self.names.naming.family(&entry.name);
+        // A file that has left from under its live name may be the source, whatever else has aged out meanwhile.
+        let was_live = |it: &(FileId, KnownFile)| it.1.name == family && self.is_live(&it.1.name);
+        if facts.gzip.is_none() && departures.iter().any(was_live) {
+            return false;
+        }
         let source = departures.iter().position(|(id, file)| {
             let has_other_span =
                 facts.first_span.is_some() && facts.hole == 0 && !file.anchors.is_empty();

@@ -58,7 +58,9 @@ impl Account<'_> {
     fn place(&mut self, Newcomer { mut family, is_rotated, seen, known }: Newcomer) {
         let (name, facts) = (&seen.entry.name, &seen.facts);
         let is_read = self.names.naming.matches(name);
-        let may_be_copy = is_rotated && self.stored.revision > 0;
+        // In a folder that was moved, births tell only the order in which its files were copied. Its map has yet to list the
+        // compressed files, as has that of a new store.
+        let may_be_copy = is_rotated && self.stored.compressed.is_some();
         let born = generations::born(&seen.entry);
         let mut originals = self.listing().entries.values().filter(|it| {
             it.name == family
