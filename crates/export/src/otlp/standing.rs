@@ -36,6 +36,11 @@ impl Standing {
         self.failures == 0 && self.accepted_at.is_some()
     }
 
+    /// Whether a request was accepted within the last `time`, and has not taken longer either.
+    pub fn is_prompt(&self, time: Duration) -> bool {
+        self.latency < time && self.accepted_at.is_some_and(|it| it.elapsed() < time)
+    }
+
     /// What remains of the pause that the backend has asked for.
     pub fn pause(&self) -> Duration {
         self.paused_until.map_or(Duration::ZERO, |it| it.saturating_duration_since(Instant::now()))

@@ -20,7 +20,7 @@ use crate::unavailable::retry_while_unavailable;
 
 /// A batch is also closed when it has been filling for this long.
 const BATCH_TIME: Duration = Duration::from_millis(200);
-/// The same for one that is read again, which includes opening its first part.
+/// The same for one that is read again. It begins with the first trace, as a slow bucket takes longer than this to open a part.
 const REREAD_TIME: Duration = Duration::from_millis(500);
 /// A share may keep its turn for this long while others wait.
 const TURN_TIME: Duration = Duration::from_millis(100);
@@ -246,7 +246,7 @@ pub async fn read_again(
     let mut reader =
         Reader::new(source, output, (range.start, history, sampled, early), sizes.piece_bytes);
     let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
-    let (mut has_expired, started) = (false, Instant::now());
+    let (mut has_expired, mut started) = (false, None);
     let goes_on_at = loop {
         let next = retry_while_unavailable(async || match reader.next().await? {
             // What was read before is not there now. Retention has deleted it, or it is lost.
@@ -259,7 +259,9 @@ pub async fn read_again(
         match next.await {
             Ok(Next::Page(mut trace)) if trace.start < range.end => {
                 // Nearly all of a long range may be left out, or it may have very many small parts.
-                let has_taken_long = trace.start > range.start && started.elapsed() > REREAD_TIME;
+                let has_taken_long = started.get_or_insert_with(Instant::now).elapsed()
+                    > REREAD_TIME
+                    && trace.start > range.start;
                 if bytes >= sizes.batch_bytes || has_taken_long {
                     break Some(trace.start);
                 }

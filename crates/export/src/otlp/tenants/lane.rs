@@ -152,6 +152,9 @@ impl Lane {
             Admission::Send
         } else if self.is_failing() {
             Admission::Owe
+        } else if is_in_turn && self.room(true, standing) > 0 && standing.is_prompt(PATIENCE) {
+            // The backend is busy as a whole, and one late answer does not put this tenant to blame.
+            Admission::Wait
         } else {
             // Without a flight of its own, it waits until silent ones of other tenants are ended.
             let deadline = oldest.map_or(parcel.made_at + 3 * PATIENCE, |it| it + PATIENCE);

@@ -11,6 +11,7 @@ use crate::contexts::SharedSize;
 use crate::otlp::backlog::Stretch;
 use crate::otlp::delivery::{Delivery, Origin, Tally};
 use crate::otlp::request::Request;
+use crate::reading::Sizes;
 use crate::trace::ExportedTrace;
 
 /// It has copies of its traces, so a request that hangs keeps no other tenant's in memory.
@@ -56,6 +57,21 @@ impl Parcel {
         let request = Request::of(&traces, 0).expect("a parcel has a trace");
         let body = (bytes < 2 * bytes_max).then(|| request.encode().into());
         Self { traces, bytes, body, continues_a_trace: false, made_at: Instant::now() }
+    }
+
+    /// Cuts one tenant's consecutive `traces` into parcels that are no larger than a batch may be.
+    pub fn cut(traces: Vec<ExportedTrace>, sizes: Sizes) -> Vec<Self> {
+        let (mut traces, mut parcels) = (traces.into_iter().peekable(), Vec::new());
+        while traces.peek().is_some() {
+            let (mut own, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
+            while let Some(trace) = traces.next_if(|_| own.is_empty() || bytes < sizes.batch_bytes)
+            {
+                bytes += sizes.added_by(&trace, &mut contexts);
+                own.push(trace);
+            }
+            parcels.push(Self::new(own, sizes.piece_bytes));
+        }
+        parcels
     }
 
     pub fn tenant(&self) -> &Tenant {

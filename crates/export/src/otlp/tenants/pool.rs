@@ -63,6 +63,12 @@ impl Pool {
         self.used.bytes.load(Relaxed) >= self.bytes / 4 * 3
     }
 
+    /// For about how many requests of so many bytes it has room before it runs short.
+    pub fn room_for(&self, request_bytes: usize) -> usize {
+        let free_bytes = (self.bytes / 4 * 3).saturating_sub(self.used.bytes.load(Relaxed));
+        free_bytes / (REQUEST_BYTES + 4 * request_bytes)
+    }
+
     /// Takes the room for a request of so many bytes, whose spans are also kept as they were read.
     pub fn charge(&self, request_bytes: usize, priority: Priority) -> Charge {
         let bytes = REQUEST_BYTES + 3 * request_bytes;

@@ -3,7 +3,7 @@
 //! The store has all tenants' traces mixed. So one reading serves every tenant that is owed something in its range, and hundreds
 //! of tenants that recover together cost no more reading than one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use etg_core::{Tenant, WindowId};
@@ -26,6 +26,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A copying reads until it has so many bytes or has taken this long, and then writes an object for each tenant.
 const COPY_BYTES: usize = 4 << 20;
 const COPY_TIME: Duration = Duration::from_secs(2);
+/// A reading that several tenants share takes up to so many batches, if the pool has room for their requests.
+const BATCHES_MAX: usize = 8;
 const WRITES_AT_ONCE: usize = 16;
 
 /// A stretch that is being read again.
@@ -51,6 +53,12 @@ impl Claim {
     }
 }
 
+/// Whether a reading of `first` can serve `other` too, without opening a further part. Opening is most of its cost.
+fn is_near(first: &Stretch, other: &Stretch) -> bool {
+    let (start, end) = (other.start, first.end);
+    start >= first.start && (start.window, start.shard) <= (end.window, end.shard)
+}
+
 /// One pass over a range of the output.
 pub struct Reading {
     number: u64,
@@ -67,7 +75,7 @@ impl Reading {
         let rests = || self.claims.iter().filter_map(|it| it.rest.ok());
         let Some(first) = rests().min_by_key(|it| it.start) else { return Ok(None) };
         let selection = first.terms.selection;
-        let alike = rests().filter(|it| it.start < first.end && it.terms.selection == selection);
+        let alike = rests().filter(|it| is_near(&first, it) && it.terms.selection == selection);
         let end = alike.map(|it| it.end).fold(first.end, Ord::max);
         let source = source.as_selected_by(selection);
         let Reread { traces, goes_on_at, may_lack_pieces, has_gaps } =
@@ -154,8 +162,7 @@ impl Dispatcher<'_> {
         for (tenant, room, ..) in ready {
             let lane = self.lanes.get_mut(&tenant).expect("it was just found");
             let is_due = lane.is_due(now);
-            let is_within =
-                |it: &Stretch| (first.start..first.end).contains(&it.start) && is_due(it);
+            let is_within = |it: &Stretch| is_near(&first, it) && is_due(it);
             claims.extend(
                 lane.backlog
                     .take(room, is_within)
@@ -209,7 +216,14 @@ impl Dispatcher<'_> {
             }
         }
         self.is_reading[usize::from(is_copying)] = true;
-        let (place, queue) = ((&self.job.source, self.position, self.sizes), self.set_aside);
+        let mut sizes = self.sizes;
+        if !is_copying {
+            let tenants = claims.iter().filter_map(|it| it.tenant.as_ref());
+            let well = BTreeSet::from_iter(tenants.filter(|it| !self.lanes[it].is_failing()));
+            let batches = well.len().min(self.pool.room_for(sizes.batch_bytes));
+            sizes.batch_bytes *= batches.clamp(1, BATCHES_MAX);
+        }
+        let (place, queue) = ((&self.job.source, self.position, sizes), self.set_aside);
         let read = async move {
             let (mut reading, began, mut bytes) =
                 (Reading { number, is_copying, claims }, Instant::now(), 0);
@@ -248,7 +262,6 @@ impl Dispatcher<'_> {
                 self.hand_out(&traces, stretch.terms);
                 continue;
             };
-            let piece_bytes = self.sizes.piece_bytes;
             let lane = self.lane(&tenant);
             lane.claims.retain(|it| it.0 != number);
             rest.into_iter().for_each(|it| lane.backlog.merge(it));
@@ -259,10 +272,10 @@ impl Dispatcher<'_> {
                 continue;
             }
             lane.served_at = lane.served_at.max(has_moved.then(Instant::now));
-            if !traces.is_empty() {
-                let parcel = Parcel::new(traces, piece_bytes);
-                let Stretch { terms, failures, spans_before, .. } = stretch;
+            let Stretch { terms, failures, mut spans_before, .. } = stretch;
+            for parcel in Parcel::cut(traces, self.sizes) {
                 let stretch = Stretch { terms, failures, ..parcel.stretch(spans_before) };
+                spans_before += stretch.spans;
                 self.launch(parcel, stretch, false);
             }
         }
