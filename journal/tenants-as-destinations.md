@@ -43,7 +43,21 @@ The waits are those of the healthy tenant, with the default reach of 6 s, on a m
 | 20 traces a second that hang | None in 124 s | 7 s |
 | 1,000 traces a second that get 429 | 35 s | 7.3 s |
 
+A backlog of 1.2 million spans of 50 tenants went to a mock over HTTP that answers after 20 ms, at a load of 65. The mock is the limit with tenants. These are single runs, or the range of two.
+
+| | Release of version 15 | Now |
+|---|---|---|
+| Without the header | 0.7 to 0.8 s, 1.0 s of CPU | 0.7 s, 1.1 to 1.2 s of CPU |
+| With it | 6.5 to 7.1 s, 2.4 s of CPU | 6.7 to 7.5 s, 7 s of CPU |
+| With it, after 12 s of 503 | 9.8 s, 2.6 s of CPU | 9.1 s, 19 s of CPU |
+
+The CPU goes into rereading, as each reading decodes its part from the start and six pages ahead. At first it was 16 and 26 s, at a third to a half of the old rate (at a load of 200). One late answer made a tenant
+owe whatever found the pool short, and a reading took only one batch. Now a tenant with prompt answers waits for the pool, and a shared reading takes up to eight batches.
+
+On a slow bucket, a reading at first returned a single trace, as its half second had passed before the part was open. That time now begins with the first trace.
+
 ## Limits
 
 - Over HTTP/2 with TLS, all requests share one connection. Hundreds that hang can use up the streams that the backend allows on it, until they time out. gRPC and HTTP/1 have a connection for each request. This was only read.
+- A saturated backend may leave a tenant without an answer for over a second while the pool is short. Its requests are then ended and repeated. In the runs above, up to 0.2% of the spans came twice.
 - If no tenant is accepted at all, retention waits, also if the only tenant with traffic is one that the backend will never take.

@@ -75,10 +75,18 @@ impl Standings {
 
     /// The tenants that are well and were accepted recently, each with that time.
     pub fn well(&self) -> Vec<(Tenant, Instant)> {
+        self.accepted(RECENT, Standing::is_well)
+    }
+
+    /// The same for those that were accepted within the last `time`, whatever has followed.
+    pub fn accepted_within(&self, time: Duration) -> Vec<(Tenant, Instant)> {
+        self.accepted(time, |_| true)
+    }
+
+    fn accepted(&self, time: Duration, wanted: fn(&Standing) -> bool) -> Vec<(Tenant, Instant)> {
         let table = self.0.lock().unwrap();
         let recent = |(tenant, standing): (&Tenant, &Standing)| {
-            let at =
-                standing.accepted_at.filter(|it| standing.is_well() && it.elapsed() < RECENT)?;
+            let at = standing.accepted_at.filter(|it| wanted(standing) && it.elapsed() < time)?;
             Some((tenant.clone(), at))
         };
         table.tenants.iter().filter_map(recent).collect()

@@ -97,8 +97,10 @@ impl Dispatcher<'_> {
             lane.is_failing() && lane.owed().next().is_some()
                 || lane.silence(&self.standings.of(tenant)) > Some(STALL_TIME)
         };
-        self.lanes.iter().any(is_failing)
-            && (self.standings.unreachable_at().is_some() || self.standings.well().is_empty())
+        // The last answer may have been about a bad trace.
+        let works = self.standings.accepted_at().is_some_and(|it| it.elapsed() < REVIEW_INTERVAL)
+            || !self.standings.well().is_empty();
+        self.lanes.iter().any(is_failing) && (self.standings.unreachable_at().is_some() || !works)
     }
 
     pub(super) fn review(&mut self) {
@@ -114,7 +116,11 @@ impl Dispatcher<'_> {
             lane.trend.is_stuck() && lane.owed().any(|it| it.failures == 0 && it.start < earlier)
         };
         let keeps_up = |it: &(Tenant, _)| !self.lanes.get(&it.0).is_some_and(lags);
-        self.kept_up_at = self.standings.well().into_iter().filter(keeps_up).map(|it| it.1).max();
+        let latest = |tenants: Vec<_>| tenants.into_iter().filter(keeps_up).map(|it| it.1).max();
+        let well_at = latest(self.standings.well());
+        self.kept_up_at = well_at.max(latest(self.standings.accepted_within(REVIEW_INTERVAL)));
+        // If those that keep up have failed since, an outage may have begun after the last review.
+        let end = if well_at == self.kept_up_at { self.position.checkpoint } else { earlier };
 
         let delay = COPY_DELAY_MAX.min(COPY_DELAY_PER_OBJECT * self.set_aside.objects() as u32);
         let is_copying_due =
@@ -127,9 +133,9 @@ impl Dispatcher<'_> {
         for (tenant, Lane { trend, backlog, .. }) in &mut self.lanes {
             trend.judge(self.kept_up_at, self.standings.of(tenant).accepted_at);
             if trend.is_apart && !room.admits(tenant) {
-                backlog.unpin_before(self.position.checkpoint);
+                backlog.unpin_before(end);
             } else if trend.is_apart && is_copying_due {
-                trend.copies_until = Some(self.position.checkpoint);
+                trend.copies_until = Some(end);
             }
         }
         if self
