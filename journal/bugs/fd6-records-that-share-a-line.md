@@ -16,6 +16,6 @@ With `--input lines`, a line that follows zeros is still skipped, but now marks 
 
 **Cost.** None for a valid record, as only a line that has failed is searched.
 
-**What remains.** A line of over 16 MiB is divided as one record, so it is skipped and marked as before.
+**What remains.** A line of over 16 MiB is divided as one record, so it is skipped and marked as before. So is a bare `ResourceSpans` after a record that was torn just where a value begins.
 
 **Tests.** `program`'s `json_forms::whole_records_are_read_whatever_shares_their_line` and `so_is_one_in_which_version_15_has_skipped_shared_lines`, `lost_lines::a_line_that_follows_zeros_marks_the_traces_nearby`, and `shared_line` in `etg-span`.

@@ -96,8 +96,10 @@ pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
     for at in (0..text.len()).filter(|&at| text[at] == b'{') {
         let (before, after) = (text[..at].trim_ascii_end(), text[at + 1..].trim_ascii_start());
         let Some(key) = after.strip_prefix(b"\"") else { continue };
-        let is_request =
-            CHILDREN[0].iter().any(|it| key.starts_with(&[it.as_bytes(), b"\""].concat()));
+        let is_request = CHILDREN[0]
+            .iter()
+            .chain(&["batches", "result", "trace"])
+            .any(|it| key.starts_with(&[it.as_bytes(), b"\""].concat()));
         let is_wrapped = before.ends_with(br#""result":"#) || before.ends_with(br#""trace":"#);
         let is_nested = before.last().is_some_and(|it| b"[,:".contains(it));
         let is_key = key.first().is_some_and(u8::is_ascii_alphabetic);

@@ -9,6 +9,10 @@ use super::json::Reader;
 use super::visitor::{BadSpan, Facts, Level, Visitor};
 use super::walk_json::walk;
 
+/// How a request or its wrapper begins, and nothing within one.
+const OUTER_KEYS: [&str; 5] =
+    [r#""resourceSpans""#, r#""resource_spans""#, r#""batches""#, r#""result""#, r#""trace""#];
+
 /// The whole records of a line.
 #[derive(Debug, PartialEq, Eq)]
 pub struct SharedLine {
@@ -42,8 +46,7 @@ fn pieces(text: &[u8]) -> impl Iterator<Item = &[u8]> {
         let (before, object) = text.split_at(at);
         // A quote before a letter ends no string, so this brace is not within one.
         let key = object[1..].trim_ascii_start();
-        let is_request =
-            key.starts_with(br#""resourceSpans""#) || key.starts_with(br#""resource_spans""#);
+        let is_request = OUTER_KEYS.iter().any(|it| key.starts_with(it.as_bytes()));
         matches!(key, [b'"', first, ..] if first.is_ascii_alphabetic())
             && (is_request && !Envelope::awaits_request(before)
                 || !matches!(before.trim_ascii_end(), [.., b'[' | b',' | b':']))
@@ -116,6 +119,7 @@ mod tests {
                 assert_eq!(of(&line), Some((whole.clone(), true)), "{line}");
             }
             assert_eq!(of(torn), None);
+            assert_eq!(of(&format!(r#"{torn}{{"result":{whole}}}"#)), Some((whole.clone(), true)));
         }
     }
 }
