@@ -15,6 +15,9 @@ The traces are now asked whenever two readings disagree. If they show nothing an
 A reading was first judged by how many traces lay anywhere in the records that it pointed to, which let one pass that was seven reaches off. Now each trace must lie within the reach.
 The manifest has the files' first positions, and the traces that may have spans in the skipped files are marked.
 
+An independent check of this fix found two faults in it. The sample came from the rotated files, so those of an earlier run shifted live files that began level (FF1). The live files are now asked first.
+And the mark went to whole windows, the first of which has most of a backlog (FF4). It now goes by each trace's errors, unless policies sample traces too.
+
 **Options that were not taken.** These were rejected on paper.
 
 - Refusing every such store. A folder whose files rotate by size could then never get a new store with the default reach.

@@ -97,8 +97,9 @@ impl<'store> PartMaker<'_, 'store> {
     /// Marks the part if it is near a gap or a block that may hide spans. Returns at most how many error spans are candidates, in all shards.
     async fn survey(&mut self) -> Result<u64, CallError> {
         let Puller { plans, plan, gaps, .. } = self.puller;
+        let is_all_near = gaps.are_near(plan) && gaps.start_reaches_until(plan).is_none();
         let (mut candidates, mut is_near_gap, mut listings) =
-            (0, gaps.are_near(plan) || plan.owns_reopened(), plans.blocks(plan));
+            (0, is_all_near || plan.owns_reopened(), plans.blocks(plan));
         while let Some(listing) = listings.next().await? {
             for entry in &listing.blocks {
                 let block = &entry.indexed.block;
@@ -120,6 +121,7 @@ impl<'store> PartMaker<'_, 'store> {
     ) -> Result<(), CallError> {
         let puller @ &Puller { plans, plan, shard, .. } = &self.puller;
         let (mut listings, mut steps) = (plans.blocks(plan), 0);
+        let near_start_until = puller.gaps.start_reaches_until(plan).unwrap_or_default();
         while let Some(listing) = listings.next().await? {
             for entry in listing.blocks.iter().filter(|entry| errors.may_be_in(puller, entry)) {
                 let (positions, stream) =
@@ -131,11 +133,12 @@ impl<'store> PartMaker<'_, 'store> {
                         && choose(span.fingerprint)
                     {
                         let (id, place) = (span.trace_id(), (stream, position));
-                        let evidence = match self.migrated {
+                        let mut evidence = match self.migrated {
                             Some(it) if it.has_output(id, place) => Evidence::EARLIER_ERROR,
                             Some(it) if it.overrules(id, place) => continue,
                             _ => Evidence::of_error(plan, stream, position),
                         };
+                        evidence.set(Evidence::ERROR_NEAR_START, position < near_start_until);
                         self.sorters.errors.push(SortKey::of_evidence(id, evidence), &[]).await?;
                     }
                 }
@@ -197,7 +200,9 @@ impl<'store> PartMaker<'_, 'store> {
                     !undecodable.is_empty() && undecodable.contains(&key.trace_id().fingerprint());
                 self.part.set_trace_doubts(
                     key.trace_id(),
-                    Doubts::default().with(Doubt::UndecodableSpan, is_marked),
+                    Doubts::default()
+                        .with(Doubt::UndecodableSpan, is_marked)
+                        .with(Doubt::NearGap, evidence.contains(Evidence::ERROR_NEAR_START)),
                 );
                 let (id, mut notes) = (key.trace_id(), TraceNotes::default());
                 if let Some(judge) = &mut judge {

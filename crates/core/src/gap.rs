@@ -158,6 +158,16 @@ impl Gaps {
         self.are_near_from(plan, reads_from)
     }
 
+    /// If all that is missing is rotated files from before the store began, the position from which an error in `plan` is out of their
+    /// reach. Traces are then marked one by one, as the first window of a backlog is long. Sampled traces have no error to go by.
+    pub fn start_reaches_until(&self, plan: &Plan) -> Option<Position> {
+        let [start] = &self.0[..] else { return None };
+        let is_of_files = *start == Gap { whole_from: start.whole_from, ..Gap::default() };
+        let reach =
+            plan.settings.bounds.lines_alone().filter(|_| is_of_files && !plan.may_sample())?;
+        Some(Position(start.whole_from.0.saturating_add(reach)))
+    }
+
     /// Whether a gap may touch those traces of `plan` that look back no further than `reads_from`.
     pub fn are_near_from(&self, plan: &Plan, reads_from: LogicalTime) -> bool {
         let reach = plan.settings.bounds.reach;

@@ -34,6 +34,8 @@ bitflags::bitflags! {
         const BEGAN_EARLIER = 1 << 4;
         /// An error span that the last of those windows could see.
         const ERROR_SEEN_EARLIER = 1 << 5;
+        /// An error span within a reach of lines that came before the store began.
+        const ERROR_NEAR_START = 1 << 6;
     }
 }
 

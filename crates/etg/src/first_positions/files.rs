@@ -38,6 +38,19 @@ pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Res
     let past = Files { format, streams: histories.iter().map(count).collect::<io::Result<_>>()? };
     let sum = |files: &[(PathBuf, u64)]| files.iter().map(|it| it.1).sum::<u64>();
     let skipped = Vec::from_iter(past.streams.iter().map(|it| sum(&it[..it.len() - 1])));
+    // The live files are what the store reads, and the old ones may be those of another run.
+    let live = Files {
+        format,
+        streams: past.streams.iter().map(|it| it[it.len() - 1..].into()).collect(),
+    };
+    let readings = Readings {
+        lengths: live.streams.iter().map(|it| sum(it)).collect(),
+        guess: skipped.clone(),
+        others: vec![vec![0; names.len()]],
+        do_ends_count: false,
+        is_all_read: false,
+    };
+    let by_live_files = align(&live, &readings, (names, reach)).await;
     let most = skipped.iter().copied().max().unwrap_or(0);
     let readings = Readings {
         lengths: past.streams.iter().map(|it| sum(it)).collect(),
@@ -46,9 +59,14 @@ pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Res
         do_ends_count: histories.iter().all(|it| !it.has_unreadable_start),
         is_all_read: false,
     };
-    let shifts = align(&past, &readings, (names, reach)).await?;
+    let firsts = match by_live_files {
+        Ok(shifts) => positions_after(&shifts, std::iter::repeat(0)),
+        Err(_) => {
+            positions_after(&align(&past, &readings, (names, reach)).await?, skipped.into_iter())
+        }
+    };
     ensure!(History::of_all(folder, names)? == histories, "a file was rotated just now");
-    Ok(positions_after(&shifts, skipped.into_iter()))
+    Ok(firsts)
 }
 
 /// Fails if a rotated file such as `a.1.log` is a stream of its own, so that it and `a.log` would both begin at position 0. That does no

@@ -86,3 +86,18 @@ fn so_is_one_in_which_a_rotated_file_would_be_a_stream_of_its_own() {
     }
     world_with([&[("s00-1.log", 0..50)], &[("s01.log", 0..50)]]).run(FLAGS);
 }
+
+#[test]
+fn the_files_of_an_earlier_run_shift_no_live_file_and_mark_only_the_first_traces() {
+    let one = [("s00.log.1", 300_000..315_000), ("s00.log", 0..3_000)];
+    let world = world_with([&one, &[("s01.log.1", 300_000..310_000), ("s01.log", 0..3_000)]]);
+    assert_whole_from(&world, [3_000; 2], 0);
+    let marks = world.etg("cat --store store --format lines").succeeds().stderr();
+    assert_eq!(marks.matches("is possibly incomplete").count(), 1, "{marks}");
+}
+
+#[test]
+fn a_stream_whose_rotated_files_are_all_deleted_is_aligned_too() {
+    let world = world_with([&[("s00.log", 30_000..33_000)], &[("s01.log", 0..33_000)]]);
+    assert_whole_from(&world, [33_000; 2], 30_000);
+}
