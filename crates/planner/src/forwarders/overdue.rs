@@ -21,6 +21,7 @@
 //! For example, a Collector's link is cut at 100 s, and its receiver is restarted from 100.5 s to 101 s. The others have retried by
 //! 110 s. At 113 s that Collector is overdue, and all traces from 94 s on wait until it is heard, as if its receiver had stayed.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use etg_core::{ConnectionId, ResourceId, SenderAddress};
@@ -41,6 +42,8 @@ const BUSY_GAP_MILLIS_MAX: u64 = 4_000;
 const RECONNECTING_MILLIS: u64 = 1_500;
 /// A return is judged for this long after its senders have retried, which covers a change of leader.
 const JUDGED_FOR_MILLIS: u64 = 60_000;
+/// A pool that was only resting has all its connections again by this time after that.
+const SHRUNK_FOR_MILLIS: u64 = 45_000;
 
 /// An address, and the connection of a forwarder that has no other.
 type Key = (SenderAddress, Option<ConnectionId>);
@@ -81,7 +84,9 @@ impl Judge<'_> {
         for fault in &returns {
             let due = fault.retried_by.plus(NOTICING_MILLIS);
             if (due..due.plus(JUDGED_FOR_MILLIS)).contains(&self.now) {
-                is_any_overdue |= self.judge_return(fault) | self.compare_links(fault);
+                is_any_overdue |= self.judge_return(fault)
+                    | self.compare_links(fault)
+                    | self.doubt_pools(fault, due);
             }
         }
         is_any_overdue
@@ -234,6 +239,30 @@ impl Judge<'_> {
         self.record_missing(ceased.into_iter().map(search).collect(), Faults::record_overdue)
     }
 
+    /// Keeps the log while some address has fewer connections than before `fault`, whose senders were `due` by then. If that outlasts a
+    /// whole backoff, it is kept for the patience. Returns whether there is such an address.
+    fn doubt_pools(&mut self, fault: &Return, due: LogicalTime) -> bool {
+        let ceased = self
+            .ledger
+            .links
+            .iter()
+            .filter(|(_, it)| !it.is_sole() && it.was_steady() && has_ceased_with(it, fault));
+        let mut addresses = BTreeSet::from_iter(ceased.map(|(id, _)| id.0));
+        for forwarder in self.faults.silent_senders().filter_map(|it| it.forwarder) {
+            addresses.remove(&SenderAddress(forwarder.address));
+        }
+        let is_any_in_doubt = addresses.into_iter().any(|it| self.has_shrunk(it, fault));
+        if is_any_in_doubt {
+            let since = fault.away.start.minus(SKEW_MILLIS);
+            let millis = match self.now.since(due) < SHRUNK_FOR_MILLIS {
+                true => due.since(since) + JUDGED_FOR_MILLIS,
+                false => self.patience_millis,
+            };
+            self.faults.record_doubt(since, millis);
+        }
+        is_any_in_doubt
+    }
+
     /// Whether the pools at `address` deliver again after `fault`, but keep fewer connections in use than before.
     fn has_shrunk(&self, address: SenderAddress, fault: &Return) -> bool {
         let count_at = |time: LogicalTime| {
@@ -258,11 +287,7 @@ impl Judge<'_> {
                 ceased.push(id);
             }
         }
-        let mut is_any_overdue =
-            ceased.chunk_by(|a, b| a.0 == b.0).any(|it| self.has_shrunk(it[0].0, fault));
-        if is_any_overdue {
-            self.faults.record_doubt(fault.away.start.minus(SKEW_MILLIS), self.patience_millis);
-        }
+        let mut is_any_overdue = false;
         for (address, connection) in ceased {
             let it = &self.ledger.links[&(address, connection)];
             let busy = it.resources.iter().rfind(|&&it| deliveries.has_kept_coming(it));

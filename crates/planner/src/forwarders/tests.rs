@@ -306,6 +306,9 @@ fn two_pools_at_a_restart(is_back: bool) -> Story {
 fn the_log_is_kept_if_an_address_has_fewer_connections_after_a_restart() {
     assert!(two_pools_at_a_restart(false).fate(600).keeps_log);
     assert_eq!(two_pools_at_a_restart(true).fate(600), PROMPT);
+    let late = Link { is_sole: false, ..FIRST.next() };
+    let rested = two_pools_at_a_restart(false).delivers(late, 140..900);
+    assert!(rested.fate(140).keeps_log && rested.fate(600) == PROMPT);
 }
 
 #[test]
