@@ -20,12 +20,14 @@ Nothing in a request names its sender. These were weighed on paper.
 | A request of the silence's time comes | After a restart, the other gateways retry such requests too. One that was killed brings none |
 | Its connection is closed | A balancer or a drain does that too |
 
-They are combined in `planner/src/forwarders/heard.rs`, and the more certain the fault is, the more is demanded. A forwarder that was only asked to reconnect has had no fault, so nearly anything counts for it.
-One that was found silent must show a pause of its whole address, or a request that has waited.
+They are combined in `planner/src/forwarders/heard.rs`, and the more certain the fault is, the more is demanded. One that was found silent must show a pause of its whole address, or a request that has waited.
 
 The new seeds corrected three guesses. Notes two seconds apart missed the one old request after a short cut, so a request that is much older than the last is noted at once.
 A request that had waited for half of the silence could be another pool's retry after a later crash, so it must predate that.
 And reading found that a Collector which outlasts a receiver's pause returns on its old connection, and not on a new one.
+
+One guess was plainly wrong: that a forwarder could be awaited after a request to reconnect, since it would hardly ever stop just then. The window is 3 s at each drain, and a node's drain stops both at once.
+An independent check hit it in three runs of three, and found [five more faults](bugs/fs1-others-answer-for-a-forwarder.md) behind balancers. The first tests had given all gateways the same pod, and had silenced only one at a time.
 
 ## Queues
 
@@ -50,5 +52,5 @@ What is left is to guess. To await every busy address or resource that ceases wo
 | One of several gateways vanishes, or is killed and not replaced | About 30 s and marks for two minutes, or nothing | Two minutes, marks for ten, and the log for the patience |
 | A steady forwarder is lost with its receiver, and nothing is declared | 20 s | Two minutes |
 | A forwarder gives an upload up | Only its connection's traces wait | All wait about 25 s, and are marked |
-| A busy forwarder exits in the moment between a request to reconnect and its next request | Nothing | As if it had vanished |
+| A busy forwarder exits or falls idle just as it is asked to reconnect | Nothing | The log is kept for 11 minutes |
 | A forwarder's queue has grown gradually, and stays | Awaited for a minute, and then partial traces without a mark | Awaited while it lasts |

@@ -159,7 +159,7 @@ pub enum SenderFact {
         /// Whether not even the other end's kernel had answered until then.
         was_cut_off: bool,
     },
-    /// The receiver has asked a forwarder to reconnect or is closing its connection, or that has broken.
+    /// The receiver has asked a forwarder to reconnect, or is closing its connection.
     Dismissed(SenderAddress, ConnectionId),
     /// A forwarder has given an upload up after so many milliseconds, and will try it again.
     CutShort(SenderAddress, u32),
@@ -172,6 +172,8 @@ pub enum SenderFact {
         /// The time between its last requests.
         gap_millis: u32,
     },
+    /// A Collector's connection has ended, and the Collector had no part in that.
+    Broken(SenderAddress, ConnectionId),
 }
 
 /// A connection of a *forwarder*, which is a sender that calls itself a Collector, or that is no SDK and carries several resources.
@@ -224,9 +226,11 @@ impl SenderFact {
                 vec![Self::Silent { connection: link.connection, resource, millis }]
             }
             Self::Reset { connection, millis, .. } => vec![Self::Reachable(connection, millis)],
-            Self::Dismissed(..) | Self::CutShort(..) | Self::Rejected(_) | Self::Behind { .. } => {
-                Vec::new()
-            }
+            Self::Dismissed(..)
+            | Self::Broken(..)
+            | Self::CutShort(..)
+            | Self::Rejected(_)
+            | Self::Behind { .. } => Vec::new(),
             fact => vec![fact],
         }
     }

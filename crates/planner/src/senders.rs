@@ -82,6 +82,7 @@ impl SteadySenders {
     pub fn replay(&mut self, block: &BlockEntry) {
         self.remember(block);
         self.unheard.on_replayed(block);
+        self.forwarders.replayed_until = self.forwarders.replayed_until.max(block.entered.end);
         self.forwarders.judged_at = self.forwarders.judged_at.max(Some(block.entered.end));
     }
 
@@ -618,7 +619,7 @@ mod tests {
             (140, Notice::Delivered(ResourceId(7))),
             (140, collector(7)),
         ];
-        assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [217, 191]);
+        assert_eq!(waits_after_a_restart(96, &later, [119, 150]), [216, 191]);
     }
 
     /// The notes of a Collector with `resource` on `connection`, in every second of these `seconds`.

@@ -78,6 +78,8 @@ pub enum Ending {
     Closed,
     /// Its other end has, after a time in which packets were lost.
     ClosedAfterCut,
+    /// Its other end has, and not [as its Collector would](crate::farewell).
+    Broken,
 }
 
 #[cfg(test)]
@@ -260,8 +262,9 @@ impl Evidence {
         let millis = silent_for.as_millis() as u64;
         match ending {
             Ending::Dismissed if millis > LOST_PROBE_MILLIS_MAX => return false,
-            Ending::Closed | Ending::ClosedAfterCut
-                if millis >= LOSS_MILLIS_MIN && trail.is_from_forwarder() =>
+            Ending::Closed | Ending::ClosedAfterCut | Ending::Broken
+                if (millis >= LOSS_MILLIS_MIN || matches!(ending, Ending::Broken))
+                    && trail.is_from_forwarder() =>
             {
                 let was_cut_off = matches!(ending, Ending::ClosedAfterCut);
                 let reset =

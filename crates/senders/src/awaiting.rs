@@ -8,6 +8,8 @@
 //! | Silent for one lost probe | Until it is heard | No | No longer than usual |
 //! | Silent, and then heard | Until one backoff after that | Until then, if it was silent for 5 s | Until then |
 //! | Silent for good | For the lease, the patience or a declared failover | For ten minutes | For the patience |
+//! | A forwarder that is probably back | Until one backoff after that | For ten minutes | For the patience |
+//! | A forwarder that was only asked to reconnect | No | No | For 11 minutes |
 //! | A forwarder that stays at a failed receiver | The same | For the patience | For the patience |
 //! | Probably lost with a receiver, if senders are declared to leave those | No | For the first minute | For the patience |
 //!
@@ -39,6 +41,8 @@ const SILENCE_STEP_MILLIS: u64 = 2_000;
 const SILENT_SENDERS_MAX: usize = 4 << 10;
 /// A sender that is lost with a receiver marks the traces that begin within this time, which are out after a minute.
 const LOST_MACHINE_MILLIS: u64 = 45_000;
+/// The log is kept for this long for a forwarder that has not come again after a request to reconnect, as for a silent SDK.
+const DISMISSED_MILLIS: u64 = 660_000;
 
 /// The failures of receivers, as far as they bear on silences.
 pub(super) struct Failures(Vec<(LogicalTime, Failure)>);
@@ -131,12 +135,20 @@ impl Terms<'_> {
         }
         for sender in silence.all_senders(&during) {
             let is_held_up = !silence.is_overdue && self.failures.hold_up(&sender);
+            let has_failed_with = !silence.is_overdue && self.failures.of(&sender).is_some();
             let may_be_lost = self.do_senders_leave && !silence.is_overdue;
             extend(match self.failures.lost_with(&sender).filter(|_| may_be_lost) {
                 _ if is_held_up && sender.forwarder.is_none() => continue,
+                _ if sender.is_only_dismissed() => [since, since, since.plus(DISMISSED_MILLIS)],
+                _ if sender.has_moved && sender.forwarder.is_some() => {
+                    [since, since.plus(FORGOTTEN_MILLIS), given_up]
+                }
                 _ if sender.has_moved => [since, lease_end, lease_end],
                 Some(failed_at) => [since, failed_at.plus(LOST_MACHINE_MILLIS), given_up],
                 None if is_held_up => [lease_end, given_up, given_up],
+                None if has_failed_with && sender.forwarder.is_none() => {
+                    [since, since.plus(FORGOTTEN_MILLIS), given_up]
+                }
                 None => [lease_end, since.plus(FORGOTTEN_MILLIS), given_up],
             });
         }
@@ -204,7 +216,7 @@ impl Faults {
 
     /// Whether one of them has this `connection`.
     pub fn is_silent(&self, connection: u32) -> bool {
-        self.silent_senders().any(|it| it.connection == connection)
+        self.silent_senders().any(|it| it.connection == connection && !it.is_only_dismissed())
     }
 
     /// Tells when the failure of its own receiver began during which a sender has fallen silent, and when that was over.
@@ -270,7 +282,7 @@ impl Faults {
         for (during, silence) in self.silences() {
             let own = silence.senders.iter_mut().filter(|it| it.connection == connection);
             for forwarder in own.filter_map(|it| it.forwarder.as_mut()) {
-                was_listed = true;
+                (was_listed, forwarder.reset_at) = (true, Some(time));
                 if is_reachable {
                     forwarder.absence = Absence::Interrupted;
                 }
@@ -281,6 +293,21 @@ impl Faults {
             }
         }
         was_listed
+    }
+
+    /// Records that the silent forwarder of `connection` is probably back at `time`. That ends only the wait for it.
+    pub fn record_probable_return(&mut self, connection: u32, time: LogicalTime) {
+        for (during, silence) in self.silences() {
+            let own = silence
+                .senders
+                .iter_mut()
+                .filter(|it| it.connection == connection && !it.has_moved);
+            let longest_millis = own.fold(None, |longest, it| {
+                it.has_moved = true;
+                Some(time.since(it.since)).max(longest)
+            });
+            longest_millis.into_iter().for_each(|it| silence.add_heard(during, time, it));
+        }
     }
 
     /// Gives the silent forwarders whose receivers are back within the lease the time to connect again. Returns whether that is news.
@@ -328,7 +355,9 @@ impl Faults {
     /// How long the oldest silence has lasted by `now` whose senders are unheard, that marks traces, and that no failure explains.
     pub fn silent_millis(&self, now: LogicalTime) -> Option<u64> {
         let failures = Failures::among(&self.recent);
-        let is_unheard = |it: &SilentSender| !it.has_moved && failures.lost_with(it).is_none();
+        let is_unheard = |it: &SilentSender| {
+            !it.has_moved && !it.is_only_dismissed() && failures.lost_with(it).is_none()
+        };
         let unheard = self.recent.iter().filter(|Fault { during, cause }| {
             matches!(cause, Cause::Silence(it) if it.all_senders(during).any(|it| is_unheard(&it)))
         });
@@ -338,7 +367,8 @@ impl Faults {
 
     /// For how long a forwarder has been silent `now`, if one has whose `patience_millis` are not over.
     pub fn forwarder_silent_millis(&self, now: LogicalTime, patience_millis: u64) -> Option<u64> {
-        let forwarders = self.silent_senders().filter(|it| it.forwarder.is_some());
+        let forwarders =
+            self.silent_senders().filter(|it| it.forwarder.is_some() && !it.is_only_dismissed());
         let millis_max = patience_millis.max(FORGOTTEN_MILLIS);
         let lengths = forwarders.map(|it| now.since(it.since));
         lengths.filter(|it| (LOSS_MILLIS_MIN..=millis_max).contains(it)).max()

@@ -45,8 +45,8 @@ pub struct SilentSender {
     pub resource: u32,
     /// When it fell silent.
     pub since: LogicalTime,
-    /// That resource has come again, and the sender is no forwarder. This ends the wait. But instances of a service can share a resource,
-    /// so traces are marked for as long as the receiver goes on probing the connection, which is the lease.
+    /// That resource has come again, or a forwarder is probably back. This ends only the wait. For instances of a service can share a resource,
+    /// so traces are marked for at least as long as the receiver goes on probing the connection, which is the lease.
     pub has_moved: bool,
     /// That of its receiver. Plans before version 16 have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -70,6 +70,9 @@ pub struct Forwarder {
     /// When the spans had ended that it was delivering, if it had a queue.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owes_since: Option<LogicalTime>,
+    /// When the other end has closed its silent connection.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reset_at: Option<LogicalTime>,
 }
 
 /// See [`Forwarder::absence`].
@@ -78,16 +81,23 @@ pub enum Absence {
     /// It has stopped answering, or has not come again after its receiver's fault.
     #[default]
     Silent,
-    /// Its host is within reach, and has given a connection or an upload up.
+    /// Its host is within reach, or was until a connection or an upload broke.
     Interrupted,
-    /// A receiver has asked it to reconnect, or its connection has broken. It may just have had nothing to send.
+    /// A receiver has asked it to reconnect. It has probably had nothing more to send, so only the log is kept for it.
     Dismissed,
+}
+
+impl SilentSender {
+    /// Whether nothing has shown a fault. See [`Absence::Dismissed`].
+    pub fn is_only_dismissed(&self) -> bool {
+        self.forwarder.is_some_and(|it| it.absence == Absence::Dismissed)
+    }
 }
 
 impl Silence {
     /// Whether some sender has not been heard again.
     pub fn is_open(&self) -> bool {
-        self.unlisted > 0 || self.senders.iter().any(|it| !it.has_moved)
+        self.unlisted > 0 || self.senders.iter().any(|it| !it.has_moved || it.forwarder.is_some())
     }
 
     /// Until when its senders are awaited if they stay silent, as they have been `since` this time.

@@ -183,10 +183,11 @@ fn a_break_and_the_refusals_in_it_do_not_add_up() {
     assert_eq!(rest_seconds(Some(940_000)), 134, "the refusals came in the minute before");
 }
 
-/// One Collector has died with the receiver's machine. Another seems to come from a new address.
+/// One Collector has died with the receiver's machine. Another comes from a new address once that is back.
 #[test]
 fn an_overdue_collector_that_has_moved_makes_no_trace_wait_for_one_that_has_died() {
-    let (mut faults, since, slot) = (failures(1, 0, None), LogicalTime(START), Some(StreamId(0)));
+    let (mut faults, since, slot) =
+        (failures(1, 0, Some(START + 10_000)), LogicalTime(START), Some(StreamId(0)));
     let deadline = |it: &Faults| {
         SenderModel::default().outages(it, REACH_MILLIS).deadline(since, REACH_MILLIS)
     };

@@ -37,7 +37,7 @@ pub struct Notes {
     pub slot: Option<StreamId>,
     pub gap_millis: u64,
     /// The last time without a note that was longer than that.
-    last_pause: Range<LogicalTime>,
+    pub last_pause: Range<LogicalTime>,
     /// The newest is last.
     pub resources: VecDeque<ResourceId>,
     /// That of the last note. Version 15 names none.
@@ -159,8 +159,10 @@ pub struct Ledger {
     pub(super) links: BTreeMap<LinkId, Notes>,
     /// When each recent connection was opened that is its Collector's only one, or the first from its address. They are about in order.
     pub(super) opened: VecDeque<(LogicalTime, LinkId)>,
-    /// When each connection was dismissed that is not judged yet.
-    pub(super) dismissed: BTreeMap<LinkId, LogicalTime>,
+    /// When and how each connection was dismissed or has broken that is not judged yet.
+    pub(super) dismissed: BTreeMap<LinkId, (LogicalTime, Absence)>,
+    /// An earlier planner has weighed the connections that were opened by this time. Plans do not say for whom they have counted.
+    pub replayed_until: LogicalTime,
     /// When they were last judged, by this planner or the one before. After a stall, the next time can be much later.
     pub judged_at: Option<LogicalTime>,
     /// When a request of a steady forwarder was last refused for good.
@@ -193,9 +195,16 @@ impl Ledger {
                 self.note_closed((address, connection), now);
             }
             SenderFact::Dismissed(address, connection)
+            | SenderFact::Broken(address, connection)
                 if self.links.contains_key(&(address, connection)) =>
             {
-                self.dismissed.entry((address, connection)).or_insert(now);
+                let (_, absence) = self
+                    .dismissed
+                    .entry((address, connection))
+                    .or_insert((now, Absence::Dismissed));
+                if matches!(fact, SenderFact::Broken(..)) {
+                    *absence = Absence::Interrupted;
+                }
             }
             SenderFact::Rejected(address) if self.has_been_steady(address) => {
                 self.rejected_at = self.rejected_at.max(Some(now));
@@ -239,7 +248,18 @@ impl Ledger {
         }
     }
 
-    fn links_of(&self, address: SenderAddress) -> impl Iterator<Item = (ConnectionId, &Notes)> {
+    /// Whether a connection from `address` has just ended, whose forwarder is about to open another.
+    pub(super) fn expects_successor(&self, address: SenderAddress) -> bool {
+        self.dismissed
+            .range((address, ConnectionId(0))..)
+            .next()
+            .is_some_and(|it| it.0.0 == address)
+    }
+
+    pub(super) fn links_of(
+        &self,
+        address: SenderAddress,
+    ) -> impl Iterator<Item = (ConnectionId, &Notes)> {
         let all = (address, ConnectionId(0))..=(address, ConnectionId(u32::MAX));
         self.links.range(all).map(|(id, notes)| (id.1, notes))
     }
@@ -294,6 +314,7 @@ impl Ledger {
             absence,
             missed_at: during.end,
             owes_since: notes.and_then(Notes::owes_since),
+            reset_at: None,
         };
         SilentSender {
             connection: connection.map_or(address.0, |it| it.0),
@@ -317,6 +338,6 @@ impl Ledger {
             now.since(*at) <= FORGOTTEN_MILLIS / 2
                 && links.get(id).is_some_and(|it| !it.is_claimed && it.opened_at == Some(*at))
         });
-        self.dismissed.retain(|_, at| now.since(*at) <= LEASE_MILLIS);
+        self.dismissed.retain(|_, (at, _)| now.since(*at) <= LEASE_MILLIS);
     }
 }

@@ -10,6 +10,7 @@
 //! | Its receiver has failed or stopped, and stays away | After 12 s. The failure explains that if it is heard with its first retry |
 //! | Its receiver has begun to report that its replies are lost | After 12 s. Nothing suggests that it has died with that receiver |
 //!
+//! One that was only asked to reconnect, or whose receiver has stopped in good order, may have nothing more to send. Only the log is kept for it.
 //! A forwarder that has closed its connections before has left, and is not awaited.
 //!
 //! Forwarders with pools of connections can share an address, behind a proxy or a NAT. A connection that has ceased with a fault is then
@@ -123,7 +124,8 @@ impl Judge<'_> {
             sender,
             forwarder,
             demand: Demand::Prompt,
-            may_spread: true,
+            may_spread: !self.notes(key).is_balancer(),
+            is_gone: true,
             opened_from,
             others_wait_from: None,
         }
@@ -151,7 +153,7 @@ impl Judge<'_> {
     /// A dismissal that goes with one of the `returns` is judged with that.
     fn judge_dismissed(&mut self, returns: &[Return]) -> bool {
         let mut searches = Vec::new();
-        for (id, at) in std::mem::take(&mut self.ledger.dismissed) {
+        for (id, (at, absence)) in std::mem::take(&mut self.ledger.dismissed) {
             let Some(link) = self.ledger.links.get(&id) else { continue };
             let key = (id.0, link.is_sole().then_some(id.1));
             let Some(notes) = key.1.map_or(self.ledger.addresses.get(&id.0), |_| Some(link)) else {
@@ -168,12 +170,12 @@ impl Judge<'_> {
                     && at <= fault.retried_by
             };
             if self.now < due {
-                self.ledger.dismissed.insert(id, at);
+                self.ledger.dismissed.insert(id, (at, absence));
             } else if !returns.iter().any(is_of) && (key.1.is_none() || !link.is_judged) {
                 let is_busy = gap_millis <= BUSY_GAP_MILLIS_MAX
                     && at <= notes.noted_at.plus(gap_millis + SKEW_MILLIS);
                 if is_busy {
-                    searches.push(self.search(key, at..at.plus(SKEW_MILLIS), Absence::Dismissed));
+                    searches.push(self.search(key, at..at.plus(SKEW_MILLIS), absence));
                 }
                 // Its ID may have gone to its next connection.
                 let link = self.ledger.links.get_mut(&id).expect("it was just found");
@@ -231,10 +233,8 @@ impl Judge<'_> {
         let search = |key| {
             let notes = self.notes(key);
             let during = notes.noted_at.min(fault.away.start)..fault.away.end;
-            // The clients of a balancer have one connection each, whatever the number of receivers.
-            let may_spread = !notes.is_balancer();
             let opened_from = fault.away.start.minus(SKEW_MILLIS);
-            Search { may_spread, opened_from, ..self.search(key, during, Absence::Silent) }
+            Search { opened_from, ..self.search(key, during, Absence::Silent) }
         };
         self.record_missing(ceased.into_iter().map(search).collect(), Faults::record_overdue)
     }

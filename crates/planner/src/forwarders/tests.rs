@@ -10,7 +10,7 @@ use crate::exposing::tests::block_with;
 use crate::senders::SteadySenders;
 
 const REACH_MILLIS: u64 = 6_000;
-/// All gateways forward this resource.
+/// Most gateways forward this resource.
 const POD: ResourceId = ResourceId(7);
 
 /// One connection of a gateway.
@@ -21,9 +21,11 @@ struct Link {
     slot: u32,
     is_sole: bool,
     is_balancer: bool,
+    pod: ResourceId,
 }
 
-const FIRST: Link = Link { address: 1, id: 11, slot: 0, is_sole: true, is_balancer: false };
+const FIRST: Link =
+    Link { address: 1, id: 11, slot: 0, is_sole: true, is_balancer: false, pod: POD };
 const SECOND: Link = Link { address: 2, id: 21, ..FIRST };
 
 impl Link {
@@ -34,7 +36,7 @@ impl Link {
     fn noted(self) -> ForwarderLink {
         let Self { is_sole, is_balancer, .. } = self;
         let (address, connection) = (SenderAddress(self.address), ConnectionId(self.id));
-        ForwarderLink { address, connection, lowest: POD, is_sole, is_balancer }
+        ForwarderLink { address, connection, lowest: self.pod, is_sole, is_balancer }
     }
 }
 
@@ -64,8 +66,12 @@ impl Story {
         for second in during.clone().step_by(2) {
             let is_first = second == during.start;
             let age_millis = if is_first { 1_000 * age } else { 0 };
-            let fact =
-                SenderFact::Forwarded { link: link.noted(), resource: POD, age_millis, is_first };
+            let fact = SenderFact::Forwarded {
+                link: link.noted(),
+                resource: link.pod,
+                age_millis,
+                is_first,
+            };
             self.notices.extend(
                 [Notice::Sender(fact), Notice::Delivered(POD)].map(|it| (second, link.slot, it)),
             );
@@ -96,6 +102,11 @@ impl Story {
 
     fn gets_dismissed(self, link: Link) -> Self {
         let fact = SenderFact::Dismissed(SenderAddress(link.address), ConnectionId(link.id));
+        self.delivers(link, 60..101).notes(100, link, fact)
+    }
+
+    fn breaks(self, link: Link) -> Self {
+        let fact = SenderFact::Broken(SenderAddress(link.address), ConnectionId(link.id));
         self.delivers(link, 60..101).notes(100, link, fact)
     }
 
@@ -383,24 +394,95 @@ fn a_collector_that_spreads_its_requests_is_not_missed_at_the_receiver_that_it_h
 }
 
 #[test]
-fn a_gateway_that_is_asked_to_reconnect_is_awaited_until_it_has() {
-    for (first, second) in
-        pairs().filter(|it| it.0.is_sole).chain([(Link { is_sole: false, ..FIRST }, SECOND)])
-    {
-        let story = Story::default().gets_dismissed(first);
-        // A like connection from the same address may be its own.
-        let beside = story.clone().delivers(
-            second,
-            60..900 * u64::from(first.is_sole && second.address != first.address),
-        );
+fn a_gateway_whose_connection_breaks_is_awaited_until_it_has_another() {
+    for first in [FIRST, Link { is_sole: false, ..FIRST }] {
+        let story = Story::default().breaks(first);
+        let beside = story.clone().delivers(SECOND, 60..900);
         assert_eq!(beside.delivers_aged(first.next(), 140..900, 40).fate(100).waits_seconds, 91);
-        for (next, second) in
-            [(first, 101), (first.next(), 100), (Link { slot: 1, address: 3, ..first.next() }, 102)]
-        {
+        let elsewhere = Link { slot: 1, address: 3, ..first.next() };
+        for (next, second) in [(first, 101), (first.next(), 100), (elsewhere, 102)] {
             assert_eq!(story.clone().delivers(next, second..900).missed_until(), None);
         }
-        assert_eq!(story.delivers(first.next(), 110..900).fate(106), PROMPT, "it was only idle");
     }
+}
+
+#[test]
+fn one_that_is_only_asked_to_reconnect_delays_and_marks_nothing_but_keeps_the_log() {
+    for (first, second) in pairs().filter(|it| it.0.is_sole) {
+        let (second, mut story) =
+            (Link { pod: ResourceId(8), ..second }, Story::default().gets_dismissed(first));
+        // The other is asked every 30 s, and reconnects at once.
+        for round in 0..28 {
+            let (link, from) =
+                (Link { id: second.id + round, ..second }, 60 + 30 * u64::from(round));
+            let fact = SenderFact::Dismissed(SenderAddress(link.address), ConnectionId(link.id));
+            story = story.delivers(link, from..from + 30).notes(from + 30, link, fact);
+        }
+        for entered in [101, 125, 300] {
+            assert_eq!(story.fate(entered), Fate { keeps_log: true, ..PROMPT });
+        }
+        assert_eq!(story.fate(800), PROMPT);
+    }
+}
+
+#[test]
+fn a_gateway_that_is_asked_to_reconnect_and_is_then_cut_off_leaves_no_unmarked_partial_trace() {
+    let story = Story::default().gets_dismissed(FIRST).delivers_aged(FIRST.next(), 140..900, 40);
+    assert!(story.fate(110).is_marked, "nothing waits for it");
+}
+
+#[test]
+fn of_two_silent_gateways_behind_a_balancer_only_the_one_that_delivers_is_back() {
+    for (is_sole, pod) in [(true, POD), (true, ResourceId(8)), (false, POD), (false, ResourceId(8))]
+    {
+        let first = Link { is_sole, is_balancer: true, ..FIRST };
+        let second = Link { id: 21, pod, ..first };
+        let story = Story::default()
+            .falls_silent(second)
+            .falls_silent(first)
+            .gets_reset(second, 116, false);
+        let story = story
+            .delivers_aged(second.next(), 116..150, 15)
+            .delivers(second.next().next(), 150..900);
+        for takeover in [None, Some(130)] {
+            let story = Story { takeover, ..story.clone() };
+            assert!(story.fate(400).is_marked && story.fate(400).keeps_log);
+            assert!(story.fate(110).waits_seconds == 110 || !is_sole && pod == POD);
+        }
+    }
+}
+
+/// The second comes back under the ID of its closed connection.
+#[test]
+fn a_new_leader_does_not_count_a_returned_gateway_again() {
+    for pod in [POD, ResourceId(8)] {
+        let second = Link { id: 21, pod, ..FIRST };
+        let story = Story { takeover: Some(130), ..Story::default() }
+            .falls_silent(FIRST)
+            .falls_silent(second);
+        let story = story.gets_reset(second, 116, false).delivers_aged(second, 116..900, 15);
+        assert_eq!(story.missed_until(), Some(900));
+    }
+}
+
+#[test]
+fn a_pool_that_closes_its_silent_connection_and_opens_another_is_back_without_a_queue() {
+    let (first, second) = pairs().last().expect("there are four");
+    let story = Story::default().falls_silent(first).gets_reset(first, 108, false);
+    let beside = story.clone().delivers(second, 60..900);
+    assert_eq!(beside.delivers(first.next(), 110..900).missed_until(), Some(109));
+    let reloaded = story.delivers(second, 60..108).delivers(second.next(), 108..900);
+    assert_eq!(reloaded.missed_until(), Some(900));
+}
+
+#[test]
+fn behind_a_balancer_no_older_connection_answers_for_a_gateway_whose_receiver_has_failed() {
+    let first = Link { is_balancer: true, ..FIRST };
+    let story = Story::default().fails(100, 0, None).delivers(first, 60..101);
+    assert_eq!(
+        story.delivers(Link { id: 21, slot: 1, ..first }, 60..900).missed_until(),
+        Some(900)
+    );
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use etg_core::{ForwarderLink, SenderAddress, SenderFact};
+use etg_core::{ConnectionId, ForwarderLink, SenderAddress, SenderFact};
 use tokio::time::Instant;
 
 use super::{Evidence, Noted, Trail};
@@ -74,17 +74,21 @@ impl Evidence {
     /// The receiver asks the client to reconnect, or closes the connection. A forwarder then has none that could fall silent.
     pub fn on_dismissed(&self, trail: &Trail) {
         if !trail.is_dismissed.swap(true, Relaxed) {
-            self.on_broken(trail);
+            self.note_end(trail, SenderFact::Dismissed);
         }
     }
 
-    /// The connection ends, although its client has not chosen that.
+    /// The connection ends, although its client has neither chosen that nor agreed to it.
     pub fn on_broken(&self, trail: &Trail) {
+        self.note_end(trail, SenderFact::Broken);
+    }
+
+    fn note_end(&self, trail: &Trail, fact: fn(SenderAddress, ConnectionId) -> SenderFact) {
         if let Some(noted) = trail.noted.lock().unwrap().as_ref()
             && let Some(link) = trail.link(noted).filter(|_| noted.forwarded.is_some())
         {
             self.state.lock().unwrap().forwarders.on_dismissed(link.address);
-            self.note_fact(SenderFact::Dismissed(link.address, link.connection));
+            self.note_fact(fact(link.address, link.connection));
         }
     }
 
@@ -156,6 +160,7 @@ mod tests {
         assert!(matches!(facts(1, 10, Ending::Closed)[..], [Silent { .. }, Reachable(..)]));
         assert!(matches!(facts(2, 10, Ending::Dismissed)[..], [ForwarderSilent { .. }]));
         assert!(matches!(facts(2, 10, Ending::Closed)[..], [ForwarderSilent { .. }, Reset { .. }]));
+        assert!(matches!(facts(2, 2, Ending::Broken)[..], [ForwarderSilent { .. }, Reset { .. }]));
         for ending in [Ending::Dismissed, Ending::Closed] {
             assert!(matches!(facts(2, 2, ending)[..], [ForwarderSilent { .. }, Reachable(..)]));
         }
