@@ -12,7 +12,7 @@ Beyond these, a trace can be partial without a mark. Its missing spans become la
 
 | Cap | Value | Beyond it | Test |
 |---|---|---|---|
-| `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 60 s, 600 s | The wait for a queue ends, or the marking after a shortened lookback | None |
+| `kafka` `REQUEST_TIMEOUT` ([reproduced](bugs/kb5-caps-end-a-wait-without-a-mark.md)); `planner/reconfiguring` `QUEUE_MILLIS_MAX`, `UNFILLED_MILLIS_MAX` | 60 s, 60 s, 600 s | The wait for a producer at a silent broker or for a queue ends, or the marking after a shortened lookback | None |
 
 Beyond these, one trace teaches less than it could. A later trace makes up for that, but until then a span may not be awaited.
 

@@ -77,5 +77,5 @@ To `etg`, most of these cases look exactly like another, in which waiting would 
 | A steady sender's machine dies, and no receiver with it | It looks cut off. All traces wait once for two minutes, or 35 s with `--failover 10s`, and are marked for ten. Put a Collector or a proxy in front of senders that often vanish, such as phones |
 | All clients of the only receiver vanish without closing their connections | Output stops until a request is accepted or the patience is over. A second receiver prevents that |
 | An outage of files or Kafka ended before the store's first start, or before a start that left no write and no node | It is not waited for. With `--stream-names`, a file that is missing at that start counts as an outage only from then on |
-| A Kafka producer hangs at a silent broker | It is waited for until five minutes after Kafka has dropped that broker, and the traces until then are marked. For a longer timeout, declare the excess and the producer's backoff as `--sender-retry`. A first write to that broker after then, by old metadata, is not waited for. A start waits five minutes for any dropped broker that is silent, so unregister those that are gone for good. Before Kafka 4.0, a start knows only of the dropped brokers that `--streams` names, so name them all |
+| A Kafka producer hangs at a silent broker | It is waited for until 60 s after Kafka has dropped that broker. For a longer timeout, declare the excess and the producer's backoff as `--sender-retry`. A first write to that broker after then, by old metadata, is not waited for. A start waits 60 s for any dropped broker that is silent, so unregister those that are gone for good. Before Kafka 4.0, a start knows only of the dropped brokers that `--streams` names, so name them all |
 | A Kafka producer hangs at a deposed leader | It is waited for only if collectors can reach that broker, and for at most five minutes after its last record there. The traces until then are marked |

@@ -1,6 +1,6 @@
 # KB5. Caps ended a wait without a mark
 
-**Status:** fixed for silent and deposed brokers, and for copies that have shown a long round
+**Status:** open for a silent broker. Fixed for a deposed one, a slow follower, and copies that have shown a long round
 
 **Found by** a review of [the caps](../caps.md), and shown by an independent check of its leads.
 
@@ -9,15 +9,19 @@ A file's copy stood still for 38 s and then for 92 s, while the original's colle
 
 **Cause.** A silent broker was given up 60 s after Kafka had dropped it. A copy counted as behind by only its last round.
 
-**Fix.** A silent broker is awaited for five minutes, as a deposed one was, and so is a follower that is catching up, which had 4 s. librdkafka cannot be set to wait longer for a request, and by default gives a record up then.
-The planner marks the traces of any outage of a topic that has lasted about that long (`planner/src/cuts.rs`), so no such cap needs a signal of its own.
+**Fix.** A follower that is catching up is awaited for five minutes, as a deposed leader was, in place of 4 s. By default librdkafka gives a record up then.
+The planner marks the traces of any outage of a topic that has lasted about that long (`planner/src/cuts.rs`), so neither cap needs a signal of its own.
 While a copy is out of reach, time stands still with a copy that has shown a long round (`leader/src/standstills.rs`).
 
-**Option that was not taken.** Keeping the 60 s, and marking all traces from then until five minutes. That is prompt, but leaves traces partial that can be whole, and loses the missing lines for good.
+**Tried, and taken back.** Awaiting a silent broker for five minutes too, which is the longest that librdkafka can wait for a request. All traces were then whole, with timeouts of 110 s and 170 s.
+But a broker's lost machine stopped the output for that long, and `kafka::broker_loss::pausing_one_broker_of_three_…` rightly failed.
 
-**Cost.** A broker's machine that vanishes without closing its connections stops the output for five minutes instead of one, and marks the traces of that time. So does a start of all collectors beside it, until it is unregistered.
+**Left to try.** Keep the 60 s, and mark the traces from then until five minutes while the broker stays silent. Collectors must report that with the ends. The outage's length alone would also mark minutes of whole traces after a broker has returned.
+
+**Cost.** Any outage of a topic of about five minutes marks its traces.
 A quiet file whose copy has lately stood still holds the output up while the other machine is down, until that is taken off the list of collectors.
 
-**What remains.** A copy whose first long standstill begins after the original is out of reach looks like a quiet file, and a new leader has not seen earlier rounds.
+**What remains.** A producer with a timeout of over 60 s at a silent broker is waited for only by `--sender-retry`. The test of that in `roll_call` is expected to fail.
+A copy whose first long standstill begins after the original is out of reach looks like a quiet file, and a new leader has not seen earlier rounds.
 
-**Tests.** `roll_call` and `writable` in `etg-kafka`, `cuts::tests::an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces`, and the script `copies::traces_wait_for_a_copy_whose_round_is_longer_than_its_last`.
+**Tests.** `writable` in `etg-kafka`, `cuts::tests::an_outage_of_a_topic_that_has_outlasted_the_wait_for_its_producers_marks_its_traces`, and the script `copies::traces_wait_for_a_copy_whose_round_is_longer_than_its_last`.

@@ -5,8 +5,7 @@ use std::time::{Duration, Instant};
 
 use crate::metadata::BrokerAddress;
 
-/// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client. It is also the
-/// longest that librdkafka can be set to wait for one request.
+/// How long producers go on trying by default: librdkafka's limit, which is longer than that of Java's client.
 pub const RETRIES_MAX: Duration = Duration::from_secs(300);
 
 /// The leader epoch and the log end that each deposed leader of a partition had last, and since when.

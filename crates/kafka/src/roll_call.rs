@@ -5,10 +5,9 @@
 //! then. So each query for the partitions' ends also asks **every** broker, and no partition has an end while one is *missed*:
 //!
 //! - A broker that has closed its connections is missed until Kafka stops listing it, by when others have its roles.
-//! - A silent one is missed for [`RETRIES_MAX`] beyond that, unless it answers or closes its connections before.
+//! - A silent one is missed for [`REQUEST_TIMEOUT`] beyond that, unless it answers or closes its connections before.
 //!
-//! For example, a broker is paused at 0 s, and Kafka drops it at 9 s. Traces wait until 309 s, and then for the producers' retries.
-//! The planner marks the traces that have waited so long.
+//! For example, a broker is paused at 0 s, and Kafka drops it at 9 s. Traces wait until 69 s, and then for the producers' retries.
 //!
 //! # Invariants
 //!
@@ -28,11 +27,11 @@ use tokio::time::timeout;
 
 use crate::broker::Presence;
 use crate::client::{Client, ELECTION_MAX};
-use crate::hung_writes::RETRIES_MAX;
 use crate::metadata::{BrokerAddress, Metadata};
 
-/// A roll that was not called for so long is begun anew.
-const CALL_INTERVAL_MAX: Duration = Duration::from_secs(60);
+/// How long a producer waits for an answer by default: librdkafka's limit, which is twice that of Java's client. One that waits
+/// longer, or first writes to the broker after Kafka has dropped it, is not waited for.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// A name that takes longer to resolve is taken to exist.
 const LOOKUP_TIME_MAX: Duration = Duration::from_secs(1);
 
@@ -104,7 +103,7 @@ impl Roll {
         let named = BTreeSet::from_iter(named);
         self.entries.retain(|broker, it| !it.is_excused || named.contains(broker));
         // Any broker may have come back and failed anew since then.
-        if self.called_at.replace(now).is_some_and(|last| now - last > CALL_INTERVAL_MAX) {
+        if self.called_at.replace(now).is_some_and(|last| now - last > REQUEST_TIMEOUT) {
             (self.entries, self.is_complete) = Default::default();
         }
         self.add(named);
@@ -144,7 +143,7 @@ impl Roll {
         let dropped_at = entry.listed_at.unwrap_or(since).clamp(since, since + ELECTION_MAX);
         entry.is_excused |= match presence {
             Presence::Closed => !is_listed || now > dropped_at,
-            _ => now > dropped_at + RETRIES_MAX,
+            _ => now > dropped_at + REQUEST_TIMEOUT,
         };
         let reason = format!(
             "broker {broker} does not answer, and producers may be waiting for it; resume or restart it, \
@@ -173,14 +172,14 @@ mod tests {
             roll.begin(is_listed.then(|| broker.clone()), now);
             roll.note(&broker, presence(second), is_listed, now).is_err()
         };
-        (0..900).filter(is_missed).collect()
+        (0..300).filter(is_missed).collect()
     }
 
     #[test]
     fn a_broker_is_missed_for_as_long_as_a_producer_can_be_stuck_there() {
         let from = |first, presence| move |second| if second < first { Answers } else { presence };
         assert_eq!(missed(20, from(10, Closed)), Vec::from_iter(10..20));
-        assert_eq!(missed(20, from(10, Silent)), Vec::from_iter(10..320));
+        assert_eq!(missed(20, from(10, Silent)), Vec::from_iter(10..80));
         assert!(missed(10, from(10, Closed)).is_empty(), "it has stopped in order");
         for end in [Answers, Closed] {
             let presence = |second| if second < 30 { from(10, Silent)(second) } else { end };
@@ -190,8 +189,14 @@ mod tests {
 
     #[test]
     fn one_that_stays_listed_costs_one_wait_for_each_absence() {
-        assert_eq!(missed(900, |_| Closed), Vec::from_iter(0..=30));
-        let presence = |second| if second == 450 { Answers } else { Silent };
-        assert_eq!(missed(900, presence), Vec::from_iter((0..=330).chain(451..=781)));
+        assert_eq!(missed(300, |_| Closed), Vec::from_iter(0..=30));
+        let presence = |second| if second == 150 { Answers } else { Silent };
+        assert_eq!(missed(300, presence), Vec::from_iter((0..=90).chain(151..=241)));
+    }
+
+    #[test]
+    fn a_silent_broker_is_missed_while_a_producer_with_a_long_timeout_can_hang_there() {
+        let missed = missed(20, |second| if second < 10 { Answers } else { Silent });
+        assert!(missed.contains(&180), "the wait ends while a request may still hang");
     }
 }

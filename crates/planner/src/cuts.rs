@@ -37,7 +37,7 @@ use super::real_clock::RealClock;
 use super::receivers::{CutTimes, Receivers};
 use super::watch::Watch;
 
-/// Kafka's producers give up on a span after five minutes, and collectors then cease to wait for one that is stuck at a broker. So the
+/// Kafka's producers give up on a span after five minutes, and collectors then cease to wait for one that is stuck at a deposed leader. So the
 /// traces of an outage that long are marked. This is a little less, as the logical clock leaves out a change of leaders.
 const LOSSY_OUTAGE_MILLIS_MIN: u64 = 280_000;
 /// Beyond this many cuts that wait to be indexed, every other one is dropped.
