@@ -242,6 +242,36 @@ fn what_the_backend_refuses_fills_no_disk_and_is_sent_from_the_store_or_reported
     }
 }
 
+/// The backend takes a request of `dev` every 4 s, so its backlog grows beyond both the room for copies and the retention.
+#[test]
+fn a_tenant_that_is_accepted_too_slowly_for_a_burst_loses_nothing() {
+    let (world, is_slow) = (World::new(1), Arc::new(AtomicBool::new(true)));
+    let Some(_disk) = Tmpfs::mount(world.path("store"), "48m") else {
+        return etg_harness::skip("this user may not mount a tmpfs");
+    };
+    let (flag, taken_at) = (is_slow.clone(), std::sync::Mutex::new(None::<std::time::Instant>));
+    let receiver = Receiver::start(move |_, spans| {
+        let is_dev = spans.keys().any(|id| id.ends_with(['1', '3', '5', '7', '9', 'b', 'd', 'f']));
+        let mut taken_at = taken_at.lock().unwrap();
+        if is_dev && flag.load(SeqCst) && taken_at.is_some_and(|it| it.elapsed().as_secs() < 4) {
+            return Answer::Unavailable;
+        }
+        *taken_at = is_dev.then(std::time::Instant::now).or(*taken_at);
+        Answer::Accept
+    });
+    let (_up, mut sent) = (world.up_live(&format!("{IN_TIME} --retain-size 2MB")), Sent::default());
+    let mut exporter = export(&world, &receiver, "http", BY_TENANT);
+    for _ in 0..30 {
+        sent.add(&world, ["dev".into()], 800_000);
+        sent.export_for_prod(&world, &mut exporter, &receiver);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+    is_slow.store(false, SeqCst);
+    let lost = || super::retention::sum_before(&exporter.stderr(), " spans are lost");
+    wait_for("each trace or its loss", || (receiver.taken().len() + lost() >= 60).then_some(()));
+    assert_eq!(lost(), 0);
+}
+
 /// Each round has a trace that is refused for good, so the tenant is always behind. Its copies soon have no more room.
 #[test]
 fn an_outage_of_the_whole_backend_costs_no_tenant_a_trace_that_it_would_take() {

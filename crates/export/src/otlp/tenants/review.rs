@@ -2,11 +2,11 @@
 //!
 //! A backlog pins the store, which is right while the whole backend is away. But one tenant may be refused for ever, and the
 //! disk would then fill and stop the intake of all. So a tenant is *apart* once its backlog has not shrunk for a while, although
-//! the backend has since accepted a tenant that keeps up. Its backlog is then set aside as far as there is room for copies, and is
-//! unpinned beyond that.
+//! the backend has since accepted a tenant that keeps up. Its backlog is then set aside as far as there is room for copies.
 //!
 //! That must show anew at each review, as the next failure may be the whole backend's. Only a tenant that is *shut out*, having had nothing
-//! accepted for five minutes or ever, stays apart while the others are idle.
+//! accepted for five minutes or ever, stays apart while the others are idle. And only its backlog is unpinned beyond the room for copies,
+//! which can lose traces. Any other tenant may merely have had a burst.
 //!
 //! After an outage of the whole backend, tenants recover one after another, and retention is overdue. So for each second of that, a
 //! tenant has one more second in which to begin catching up, up to five minutes.
@@ -132,9 +132,9 @@ impl Dispatcher<'_> {
         let room = self.set_aside.room();
         for (tenant, Lane { trend, backlog, .. }) in &mut self.lanes {
             trend.judge(self.kept_up_at, self.standings.of(tenant).accepted_at);
-            if trend.is_apart && !room.admits(tenant) {
+            if trend.is_shut_out && !room.admits(tenant) {
                 backlog.unpin_before(end);
-            } else if trend.is_apart && is_copying_due {
+            } else if trend.is_apart && room.admits(tenant) && is_copying_due {
                 trend.copies_until = Some(end);
             }
         }
