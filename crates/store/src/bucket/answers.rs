@@ -16,6 +16,8 @@ use crate::error::code_in;
 const ABSENT: [&str; 2] = ["NoSuchKey", "BlobNotFound"];
 /// The codes for an absent bucket, likewise. It is no use to ask again at once.
 const NO_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
+/// An S3 server gives each answer this header.
+const REQUEST_ID: &str = "x-amz-request-id";
 /// The root elements of a listing, and of the answer to a copy.
 const RESULTS: [&str; 3] = ["<ListBucketResult", "<EnumerationResults", "<CopyObjectResult"];
 
@@ -65,7 +67,9 @@ fn sign_of_a_page(kind: RequestKind, headers: &HeaderMap) -> Option<&'static str
     if text(CONTENT_TYPE).is_some_and(|it| it.contains("html") || it.contains("json")) {
         Some("it is a web page")
     } else {
-        (!has_tag && kind != RequestKind::Delete).then_some("it has no ETag")
+        // A gateway over a file system has no tag for a file that was copied there.
+        let is_own_read = kind == RequestKind::Read && headers.contains_key(REQUEST_ID);
+        (!has_tag && !is_own_read && kind != RequestKind::Delete).then_some("it has no ETag")
     }
 }
 
@@ -111,6 +115,8 @@ mod tests {
             }
         }
         assert!(!is_believed(Delete, 200, &[html], "").await);
+        assert!(is_believed(Read, 200, &[[REQUEST_ID, "1"]], "").await);
+        assert!(!is_believed(Read, 200, &[[REQUEST_ID, "1"], html], "").await);
         assert!(is_believed(Delete, 204, &[], "").await);
         assert!(
             is_believed(Read, 200, &[tag], "").await && is_believed(Write, 201, &[tag], "").await
