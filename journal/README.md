@@ -127,6 +127,7 @@ was doing other work too. Every answer was right.
 ## Checking and measuring
 
 - [A version covers formats, and no rules](versions-cover-formats.md): why the rules of older versions went, and how a cluster is swapped.
+- [The first checks of version 16](check-of-version-16.md): what seven independent checks found, and the leads that are left.
 - [When the version rises](when-the-version-rises.md), and [repairing what other rules have made](repair-under-other-rules.md).
 - [What the fixes of version 14 cost](cost-of-version-14.md): no CPU, but the longest wait with OTLP has passed 10 s.
 - [What the fixes of version 15 cost](cost-of-version-15.md)

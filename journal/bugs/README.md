@@ -635,3 +635,126 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | FE16 | [A copy that is still empty passes for a truncated file](fe16-empty-copy-passes-for-truncated.md) | fixed |
 | FE15, FE18 | [A file that is away is no outage, and a restarted collector never finds its files](fe15-away-file-and-cancelled-look.md) | partly fixed |
 |  | [Three scripts fail with other latencies](other-latencies.md) | fixed |
+| CL1 | [What is set aside starves behind what is refused for ever](cl1-set-aside-traces-starve.md) | fixed |
+| CL2 | [`--follow-links` loses the linked traces of an error trace that is held](cl2-links-are-followed-too-late.md) | fixed |
+| CL3 | [`etg metrics` passes a span's escape sequences to the terminal](cl3-metrics-unescaped.md) | fixed |
+| CL4 | [A Kafka exporter drops late records once its name changes](cl4-routes-stay-under-the-old-name.md) | fixed |
+| CL5 | [A copy that is set aside joins two tenants](cl5-copy-joins-two-tenants.md) | fixed |
+| CL6, FD9 | [One refused or hanging tenant delays all others](cl6-one-tenant-holds-up-the-others.md) | fixed |
+| CL7 | [A refused tenant's copies fill the disk](cl7-copies-fill-the-disk.md) | fixed |
+| CL8 | [`--export-limit` charges a sampled trace again when it fails](cl8-failing-sample-is-charged-twice.md) | fixed |
+| CL9 | [A snapshot hides a stored sampled trace](cl9-snapshot-hides-the-sampled-trace.md) | fixed |
+| CL10 | [`etg keep --where --since` does not keep to its time](cl10-keep-since.md) | fixed |
+| CL11, CN8 | [A wrong token displaces a healthy exporter](cl11-wrong-token-displaces.md) | fixed |
+| CL12 | [Marks come back as new spans](cl12-marks-come-back-as-new-spans.md) | open |
+| CL13 | [Two selections to one topic fence each other](cl13-two-selections-fence-each-other.md) | fixed |
+| CL14 | [Each tenant adds a burst to `--export-limit`](cl14-burst-grows-with-the-tenants.md) | fixed |
+| CL15 | [An exporter's memory grows with its shares](cl15-memory-grows-with-the-shares.md) | fixed |
+| CL16, FD13 | [`etg keep` refuses a real X-Ray header](cl16-x-ray-header.md) | fixed |
+| CL18 | [A condition cannot be changed back](cl18-condition-cannot-change-back.md) | fixed |
+| CN1, CN2, CN3 | [Redaction changes what a trace waits for](cn1-redaction-changes-the-hold.md) | partly fixed |
+| CN4 | [A Kafka exporter's sessions fail while one broker is down](cn4-kafka-export-stalls-while-a-broker-is-down.md) | fixed |
+| CN5 | [The OTLP exporter never tries a name's second address](cn5-second-address-is-never-tried.md) | fixed |
+| CN6 | [An error rule's `.*` stops at a line break](cn6-wildcard-stops-at-a-newline.md) | fixed |
+| CN7 | [A trace that outgrows a `drop` is never judged again](cn7-drop-is-never-judged-again.md) | partly fixed |
+| CR1 | [A sampled trace that fails later comes again partial and unmarked](cr1-sampled-spans-are-not-taken.md) | fixed |
+| CR2 and CR3 | [On a bucket, sampled traces that fail later hold up all error traces](cr2-failing-samples-stall-the-output.md) | fixed |
+| CR4 | [Taking large spans puts an assembler over its budget](cr4-taken-giants-overrun-the-budget.md) | fixed |
+| CR6 | [Taken spans count towards no limit](cr6-taken-spans-fill-the-disk.md) | fixed |
+| CR8 | [A change of the shards is reported as a damaged store](cr8-awaited-part-is-called-missing.md) | fixed |
+| EN1 | [On a bucket, a node that is restarted beside a long slot never works again](en1-restart-beside-a-long-slot.md) | fixed |
+| EN2 | [A block that takes over 10 s to index is begun anew for ever](en2-block-outlasts-its-call.md) | partly fixed |
+| FD2 | [A truncation goes unseen if the file begins alike again](fd2-unseen-truncation.md) | fixed |
+| FD3 | [Files on two volumes are taken for one](fd3-one-inode-on-two-volumes.md) | fixed |
+| FD4 | [A file that is allocated ahead of its writer is not read](fd4-preallocated-files.md) | fixed |
+| FD6 | [Whole JSON records on one line were all skipped](fd6-records-that-share-a-line.md) | partly fixed |
+| FD7 | [One announcement with a date in the future expelled every live node](fd7-a-date-in-the-future.md) | fixed |
+| FD8, SR6 and SR9 | [Lines that were gone for good halted the cluster](fd8-lost-lines-halt-the-cluster.md) | fixed |
+| FD10 | [Tempo and Mimir never accept an encoded tenant](fd10-tenant-alphabet.md) | fixed |
+| FD11 | [On Google's buckets, nodes that started together joined at one a second](fd11-one-ring-a-second.md) | fixed |
+| FD12 | [The chart did not work on pods with IPv6 addresses](fd12-pods-with-ipv6.md) | fixed |
+| FD14 | [An empty member of Google's external account was taken for a URL](fd14-empty-members.md) | fixed |
+| FD16 | [`[^d]` reads just the files that a shell leaves out](fd16-negation-in-a-pattern.md) | fixed |
+| FF2, FF3, FF5, FF6, FF7 | [Faults of the new account of files](ff2-faults-of-the-new-account.md) | fixed |
+| FS1 to FS6 | [Forwarders are taken for each other behind a balancer, or are missed without a fault](fs1-others-answer-for-a-forwarder.md) | fixed |
+| FX1 | [A burst loses traces of a tenant that the backend accepts](fx1-burst-loses-a-healthy-tenants-traces.md) | fixed |
+| FX2 | [A store whose objects have no ETag does not open](fx2-objects-without-tags.md) | fixed |
+| FX3 | [The version rises beside an older copy of an exporter](fx3-version-rises-beside-an-older-copy.md) | open |
+|  | [A file that is truncated before its first block, under a writer that does not append](hole-before-the-first-block.md) | open |
+| KA1 | [A stopped log drops acknowledged spans by itself](ka1-stopped-log-drops-spans.md) | fixed |
+| KA2 | [A masked value misses a new error rule while no leader runs](ka2-masked-value-misses-a-rule.md) | fixed |
+| KA4 | [Two suspected losses that had each shown once](ka4-two-suspected-losses.md) | fixed |
+| KA5 and KB13 | [After an upgrade, `etg repair` refused an older part, or changed it](ka5-repair-of-older-parts.md) | fixed |
+| KA6 | [On a full disk, a delayed span is dropped before the patience is over](ka6-deleted-traces-are-forgotten-early.md) | fixed |
+| KA7 and CL17 | [`etg keep` resends only what the lookback has](ka7-kept-trace-lacks-old-late-records.md) | fixed |
+| KA7 | [A route is swept while its trace is still remembered](ka7-route-is-swept-too-soon.md) | fixed |
+| KA7 | [Two ports of a host divide the shares of one name](ka7-two-ports-one-name.md) | fixed |
+| KA8, KB10, KC5, KC6 | [What earlier checks had left open about files](ka8-lines-that-leave-no-sign.md) | partly fixed |
+| KB1 | [A paused forwarder is not noticed](kb1-paused-forwarder.md) | fixed |
+| KB2 | [A forwarder that is cut off as its receiver restarts is not awaited](kb2-forwarder-cut-off-at-a-restart.md) | partly fixed |
+| KB3, RC7 | [Some queues of forwarders are not awaited](kb3-queues-are-not-awaited.md) | partly fixed |
+| KB5 | [Caps ended a wait without a mark](kb5-caps-end-a-wait-without-a-mark.md) | open |
+| KB6 | [A trace with an unanswered call is called complete](kb6-unanswered-call-is-called-complete.md) | partly fixed |
+| KB12 | [Beside lost tables and two fast clocks, a partial trace has no mark](kb12-lost-postings-beside-fast-clocks.md) | partly fixed |
+| KB14 | [A sampled trace that fails after the export limit is sent twice](kb14-sampled-trace-is-sent-twice.md) | fixed |
+| KB15 | [Whole traces are marked long after a receiver's fault](kb15-marks-after-a-receivers-return.md) | fixed |
+| KC8 and KB19 | [The store's version rose while an older process could still return](kc8-version-rises-too-soon.md) | fixed |
+| KD1 | [A checkpoint gave the nodes' key of an upgraded store](kd1-key-from-a-checkpoint.md) | fixed |
+| KD2 | [Another user took a dead collector's port, and changed stored spans](kd2-a-dead-nodes-port.md) | fixed |
+| LD1 | [A changed `--where` drops what was refused, and blames retention](ld1-changed-condition-drops-refused-traces.md) | fixed |
+| LD2 | [A killed `etg cat --checkpoint >> FILE` spoils a trace](ld2-torn-trace-in-an-archive.md) | fixed |
+| LD3 and TL5 | [A cluster on a copy of a store used the nodes of its original](ld3-a-copy-follows-its-original.md) | fixed |
+| LD4 | [`etg verify` called a migrated store wrong](ld4-verify-after-a-migration.md) | fixed |
+| LD5 | [Harmless files mark whole traces](ld5-harmless-files-mark-traces.md) | fixed |
+| LD6 | [Patterns of other languages are accepted, and miss](ld6-patterns-of-other-languages.md) | fixed |
+| MK1 | [A peer becomes usual by chance, and stays so for a day](mk1-peer-is-usual-by-chance.md) | partly fixed |
+| MK2 | [A trace waits for the whole hold, and says that it did not wait](mk2-held-trace-says-not-awaited.md) | fixed |
+| MK3 | [Waits in vain are forgotten after ten minutes](mk3-vain-waits-are-forgotten.md) | fixed |
+| MK4 | [A queue that is gone holds all traces for 15 s](mk4-queue-that-is-gone.md) | fixed |
+| OT1 | [A store that was made on a full or small disk loses spans for good](ot1-budget-frozen-at-creation.md) | fixed |
+| OT2 | [`etg`'s own small files use up the inodes, and nothing is deleted](ot2-own-files-use-up-the-inodes.md) | partly fixed |
+| OT3 | [A node that died was restarted as the program that had been copied into place](ot3-replaced-program.md) | fixed |
+| OT4 | [While a fault fills the log, each restart deletes half of the stored traces again](ot4-each-restart-halves-the-store.md) | fixed |
+| OT5 | [A rewind forgot confirmed requests of `etg keep`](ot5-rewind-forgets-requests.md) | fixed |
+| OT6 | [`etg up --forward-to` did not start on a full disk without its old run folder](ot6-forwarding-on-a-full-disk.md) | fixed |
+| OT7 | [A mistyped reach keeps its correction from applying](ot7-mistyped-reach-delays-its-correction.md) | fixed |
+| OT8 | [`--forget-exporters-after` can forget a running exporter after an outage of the store](ot8-running-exporter-is-forgotten.md) | fixed |
+| RC1 | [Another gateway ends the wait for one that is cut off](rc1-another-gateway-ends-a-silence.md) | fixed |
+| RC2, RC5 | [The shipped Collector loses its backlog, or never delivers it](rc2-backlog-is-refused.md) | partly fixed |
+| RC3, RV1 | [An unrelated receiver's failure cancels the wait for a silent sender](rc3-unrelated-failure-explains-a-silence.md) | fixed |
+| RC4 | [With a bucket, a Collector on HTTP/1 is never pinged](rc4-collector-on-http1-is-never-pinged.md) | fixed |
+| RC2, RC5, KB4 | [A forwarder's refused or cut-off upload is not awaited or marked](rc5-failed-uploads-leave-no-trace.md) | fixed |
+| RC6 | [A proxy's 404 or maintenance page halted the cluster](rc6-a-proxys-404.md) | fixed |
+| RC8 | [A receiver's drain counts as a silent Collector's return](rc8-drain-ends-a-silence.md) | fixed |
+| RC9 | [A gRPC channel backs off for longer than traces wait](rc9-channel-backs-off.md) | fixed |
+| RC10 | [Traces wait for a silent sender beyond the patience](rc10-wait-beyond-the-patience.md) | fixed |
+| RV2, KB16, UE2 | [Copies and a waking process make all traces wait](rv2-copies-look-late.md) | fixed |
+| RV3 | [One late child makes whole traces wait a minute](rv3-one-late-child-holds-all-traces.md) | fixed |
+| RV4 | [The holds on the log add up](rv4-holds-on-the-log-chain.md) | fixed |
+|  | [Some fresh seeds with all operations on files fail](seeds-of-all-operations-on-files.md) | open |
+| SR1, FD1 | [Files whose first lines end alike are never read](sr1-files-that-begin-alike.md) | fixed |
+| SR3, SR10 | [A link doubles spans, and `etg positions` omits its target](sr3-links.md) | fixed |
+| SR4 | [A rotation finishes the store](sr4-rotation-finishes-the-store.md) | fixed |
+| SR5 | [`copytruncate` to `app.1.log` halts the cluster](sr5-copy-with-a-streams-name.md) | fixed |
+| SR7, FL1 | [Deleting a file that is not needed stops all output](sr7-deleting-a-spent-file.md) | fixed |
+| SR8 | [A new file is put into a stream that has ended](sr8-file-in-an-ended-stream.md) | fixed |
+| SR11, FD5 | [The last record before a rotation is never read](sr11-newline-in-the-next-file.md) | fixed |
+| SR12 | [Lines that are compressed unread leave no mark](sr12-compressed-unread.md) | fixed |
+| SR14 | [A file that looks like a copy counts as an outage](sr14-copy-counts-as-an-outage.md) | fixed |
+| SR15 | [`copytruncate` of the Collector's protobuf halts the cluster](sr15-protobuf-after-a-truncation.md) | fixed |
+| SR13, SR16 | [A backup, or an uncompressed file with a hole, is read again](sr16-copies-are-read-again.md) | fixed |
+| SR17, SR2 and KB11 | [A store with a reach in lines began its streams at unequal places](sr17-streams-that-begin-unlevel.md) | partly fixed |
+| SR18 | [A long request that a truncation had cut was called complete](sr18-long-request-across-a-truncation.md) | fixed |
+| SR19, KE3 | [A paused collector closes a file below what was read, and a slow store counts as an outage](sr19-late-revision.md) | fixed |
+| TL1 | [Archiving a file beside itself and freeing its start doubles spans](tl1-archive-beside-a-freed-file.md) | fixed |
+| TL2 | [A file's `class` for `etg cat` keeps traces from the backend](tl2-class-at-the-top.md) | fixed |
+| TL3 | [`etg verify` called a right store wrong once a file's start was freed](tl3-verify-after-freeing.md) | fixed |
+| TL4 and LD7 | [An upgrade forgot what was learned about addresses and numbered queues](tl4-upgrade-forgets-lessons.md) | fixed |
+| TL6 | [`etg up` halted with the exit code 1](tl6-exit-code-of-a-halt.md) | fixed |
+| TL7 | [One machine with an empty copy doubles spans and halts the cluster](tl7-empty-copy.md) | fixed |
+| TL9 | [A restored backup never ran again if a file had rotated, and its start was freed since](tl9-restore-after-freeing.md) | fixed |
+| TL10 | [An upgrade loses traces that are set aside](tl10-old-exporter-deletes-new-copies.md) | fixed |
+| TL11 | [With expired certificates the status said "stopped", and the check "ok"](tl11-expired-certificates.md) | fixed |
+| TL12 | [Nothing restores a lost `files/`](tl12-lost-map-of-files.md) | fixed |
+| TL13 | [A machine that was out of reach during a restore returned, and halted the restored cluster](tl13-a-machine-returns-after-a-restore.md) | fixed |
+| UE1 | [After a reload of HAProxy, a lost machine makes SDKs drop their spans](ue1-reloaded-balancer.md) | fixed |

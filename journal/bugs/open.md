@@ -7,7 +7,11 @@ A linked number leads to the entry with the cause and what was tried. Its tests 
 
 ## Lost spans and traces
 
-None is known.
+Each entry has the conditions, and says whether a test shows it.
+
+- Senders: [KB1](kb1-paused-forwarder.md), and [FA6](rc2-backlog-is-refused.md).
+- Files: [KA8](ka8-lines-that-leave-no-sign.md), [a hole before the first block](hole-before-the-first-block.md), [failing seeds](seeds-of-all-operations-on-files.md) and [FD6](fd6-records-that-share-a-line.md).
+- Exporters and retention: [CN7](cn7-drop-is-never-judged-again.md), [FX1](fx1-burst-loses-a-healthy-tenants-traces.md), [KA6](ka6-deleted-traces-are-forgotten-early.md) and [KA4](ka4-two-suspected-losses.md).
 
 ## Partial traces after faults
 
@@ -15,8 +19,7 @@ None is known.
 
 - If a receiver's link loses so many packets that it counts as cut off, and its senders stay with it, traces can be partial. They are marked. Steady Collectors are awaited, and it has not shown with them since. ([NQ4](nq3-link-drops-large-packets.md))
 - When a Collector's link becomes too slow, a trace from the first seconds can be partial without a mark: 1 of 602, in the case of NQ1 at 6,000 kbit/s. ([The runs](../check-of-early-sending-and-keeping.md#the-whole-check))
-- A steady sender that is cut off just as its receiver restarts is not awaited if it is no Collector, or shares both its address and its resources with another. Traces can then be partial without a mark. This has no test. ([FE3](fe3-steady-sender-does-not-reconnect.md))
-- A [steady sender](../../crates/senders/README.md#steady-senders) that is paused, or loses only its large packets, looks idle until its first late request if it is no Collector. So does a Collector on HTTP/1, for three times its longest recent pause, or throughout behind a proxy. The traces that are released before then can be partial without a mark. This has no test. ([FE10](fe9-one-way-cuts-of-a-steady-sender.md))
+- Forwarders that are not awaited: [KB1](kb1-paused-forwarder.md), [KB2](kb2-forwarder-cut-off-at-a-restart.md) and [KB3](kb3-queues-are-not-awaited.md). Producers at a silent broker: [KB5](kb5-caps-end-a-wait-without-a-mark.md).
 
 ## Missing spans and wrong marks
 
@@ -24,7 +27,7 @@ Most of these take no fault. Spans that come after the output become late record
 
 - With `--reach` in lines, traces that are a few reaches away from a skipped record can get `near_gap` in a backlog. After outages or changes of the settings, `etg verify` can call a store wrong for a marked trace that has lost spans to the lookback. ([The runs](../check-of-early-sending-and-keeping.md#the-whole-check))
 - An error trace that takes spans from [its sampled output](../../crates/policy/README.md) is marked `began_before_lookback` even if it is whole. ([PO17](po17-sampled-job-fails-later.md))
-- With `--reach` in lines, unevenly trimmed partitions can leave traces partial if none of their starts, offsets and ends are level and they have transactions or records of several lines. These have no test.
+- Streams that are not level: [KB11](sr17-streams-that-begin-unlevel.md). Answers that hide a second: [KB6](kb6-unanswered-call-is-called-complete.md). Masked peers: [CN3](cn1-redaction-changes-the-hold.md). Peers that seem usual: [MK1](mk1-peer-is-usual-by-chance.md).
 
 ## Policies and counts
 
@@ -38,15 +41,15 @@ Most of these take no fault. Spans that come after the output become late record
 
 These have no test:
 
-- Tenants beyond the first 256 share one part of `--export-limit`, in which a noisy one can crowd the others out. A trace that only copies renew can lose its route by `--where` after retention.
+- Tenants beyond the first 256 share one part of `--export-limit`, in which a noisy one can crowd the others out.
 - A huge resource is repeated in each Kafka record and in traces that were set aside, which delays later ones.
 - With `--early`, traces can take 11.5 s when a receiver is killed. While others are released after a wait of two minutes, they have taken 16 to 66 s from 50,000 spans/s on, on a busy machine.
 - If a request hangs just after an exporter's start, or while others hang too, other traces can wait for two timeouts.
 
 ## Stops
 
-- Files that are copied and truncated several times in quick succession can halt the work. [One seed](fe15-away-file-and-cancelled-look.md#a-seed-that-halts) of the simulation of rotations shows it.
-- If `--log-size` or the disk holds less than a reach and 4 s of peak traffic, the intake stops without any fault. A burst or a fault that fills a larger log stops it until an operator acts, or no retry can need its spans any more. So do the senders' queues after a backend's outage has filled the disk, if they and a minute of traffic exceed [what it can take](../../crates/store/README.md#a-full-disk). Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none. ([105](105-calm-traffic-stops-a-small-log.md), [902](902-backlog-after-a-full-disk.md))
+- A log can use up the inodes ([FA8](ot2-own-files-use-up-the-inodes.md)), and one request can outlast a collector's call ([EN2](en2-block-outlasts-its-call.md)).
+- If `--log-size` or the disk holds less than a reach and 4 s of peak traffic, the intake stops without any fault. A burst or a fault that fills a larger log stops it until an operator acts. So do the senders' queues after a backend's outage has filled the disk, if they and a minute of traffic exceed [what it can take](../../crates/store/README.md#a-full-disk). Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none. ([105](105-calm-traffic-stops-a-small-log.md), [902](902-backlog-after-a-full-disk.md))
 - With `--reach` in lines, files that are numbered upwards, as by Log4j 2, can halt the cluster if a stream rotates twice while no collector looks and has no older file. Renumber them as the message says, or use `--reach-time`. One case of the check FE1 halts so. ([FE1](fe1-rotations-that-count-upwards.md))
 - If the only receiver's replies were lost and nobody sends afterwards, output stops for up to `--sender-patience`. Any accepted request ends that, as does a second receiver. ([154](154-no-sender-is-left.md))
 - If the saved tables are damaged too, `etg repair` can refuse a part that has lost both its header and its records, whose spans only the tables had, or in which over 4,096 traces are marked for the lookback. Keep a backup. ([361](361-repair-beside-damaged-tables.md))
@@ -55,7 +58,6 @@ These have no test:
 
 | What happens | Workaround | Test |
 |---|---|---|
-| One of 64MiB takes about 78 if it stands in for dozens of others | A larger `--memory` | AS16 |
 | Many changes within a minute of policies with hundreds of patterns in OTTL conditions may take one of 64MiB over its budget | Leave a minute between changes | NH7 |
 
 - An assembler also grows by 8 bytes for each 256 traces of a day's output, and with many shards no limit counts all replies that wait. This has no test.
@@ -80,14 +82,12 @@ These have no test:
 
 | What happens | Workaround | Test |
 |---|---|---|
-| In an upgrade, the store's version rises if the last older receiver is merely down, which then cannot start again. Older exporters exit at the rise, so the backend waits for their successors. An older `etg query` that is paused or may not write to the store is not waited for, and answers 404 for newer traces | Keep to [the order](../../crates/recovery/README.md#upgrades): receivers, readers, and assemblers last | [FE6](fe6-version-rises-too-soon.md) |
+| The store's version can rise beside an older copy of an exporter with `--shares` ([FX3](fx3-version-rises-beside-an-older-copy.md)) | Replace all copies first | None |
 | Kubernetes before 1.34 ignores the receivers' `minReadySeconds`, so a rolling update leaves no time between them | | O10 |
 
 These have no test:
 
 - If `etg up --advertise` is given one folder under two mount points, the machines form two clusters, and both warn. With a folder, `etg status` shows no receiver's address. `etg check` beside `etg up` says "0 of 0 nodes".
-- Beside an older cluster that reads files or Kafka, a newer `etg accept-gap` raises the store's version once you confirm, and the older nodes exit. Use the cluster's own release.
-- With `--trust-streams`, `etg repair` rebuilds an older release's part by today's rules, and so can change traces that were output. Restore it from a backup instead.
 - `helm install` with new settings on an existing store needs one `helm upgrade --reuse-values` before its pods start.
 
 ## Security
@@ -133,7 +133,7 @@ Traces stay whole in all of these.
 | So does a Collector on a slow link of its own. The page shows the traces meanwhile | | NR3 |
 | After one upload is broken off, all traces of that connection wait up to 25 s, also those that begin later | | X41 |
 
-- On a bucket of 100 ms, storing a revision of the map of files takes so long that it counts as an outage of the streams, and traces have waited 53 s. The check `time-slow-bucket` shows it. ([FE18](fe15-away-file-and-cancelled-look.md#what-remains))
+- With files and a bucket of 100 ms, traces have waited up to 23 s around a killed collector. The check `time-slow-bucket` shows it, and it is not traced.
 - With senders that export every few seconds and name no SDK in their `User-Agent`, all traces now and then wait up to 20 s without any fault, for "a sender whose spans arrive later than usual". ([FE17](../check-of-early-sending-and-keeping.md#findings))
 - If a sender's link loses packets, and its receiver has no other sender without losses, all traces can wait 75 s. This has no test.
 - On a busy machine, `etg status` has said `backlog` long after a fault. The check `bucket-brownout` shows that, and is not yet listed as an expected failure.
@@ -155,7 +155,7 @@ Traces stay whole in all of these.
 
 - Beyond [the room for what is learned](../../crates/hold/README.md#lessons), some traces keep waiting for the hold: those with an excuse that found no room, and all messages or timeouts if queues or proxies were forgotten. This has no test.
 - About one fresh seed of the simulator in 300 fails, mostly by a needless mark, a stall or a log that is trimmed late. Some are not traced, and have no test. ([The traced seeds](vs2-late-trimming-in-fresh-seeds.md))
-- If over a quarter of some failing spans get a late child that nothing announces, the other traces with such a span wait for the hold. If three quarters of some spans have a child and one was late, a whole trace without one waits and is marked `hold_expired`. ([FE14](fe14-follow-ups-that-no-wait-would-gain.md))
+- Each late child that nothing announces makes ten other traces wait for the hold. ([RV3](rv3-one-late-child-holds-all-traces.md))
 - If between a fifth and a third of some failing spans get a late child, it is a matter of chance whether their other traces wait for the hold. They are not marked. ([FE8](fe8-follow-up-learned-by-chance.md))
 - A trace that has lost spans to the lookback can wait for them until its hold ends. ([1243](1243-trace-beyond-the-lookback-waits.md))
 - A collector that stands in for another reads whole blocks of several megabytes for single old spans. That costs only reading. ([181](181-whole-old-blocks-are-read.md))
