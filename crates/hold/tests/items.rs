@@ -222,8 +222,10 @@ proptest! {
             for (number, (consumers, is_broken)) in (0..).zip(&records) {
                 encoded.push(request(format, consumers));
                 if *is_broken {
-                    // The defect is found after all spans were indexed, which must be undone.
-                    encoded[number as usize].push(0x0f);
+                    // The defect is found after all spans were indexed, which must be undone. In JSON it lies before the last brace,
+                    // as a whole request is read whatever follows it.
+                    let record = &mut encoded[number as usize];
+                    record.insert(record.len() - usize::from(format == Format::OtlpJson), 0x0f);
                     continue;
                 }
                 count += consumers.len() as u64;
