@@ -55,7 +55,7 @@ pub struct Driver<'a> {
     pub standstills: Mutex<BTreeMap<(CopyId, StreamId), Standstills>>,
     pub broken_copy_reports: Throttle,
     /// The map of files, once a collector has said that there is one.
-    pub files: tokio::sync::Mutex<Option<super::file_map::Keeper>>,
+    pub files: tokio::sync::Mutex<Option<super::file_keeper::Keeper>>,
     /// The newest requests for the slots of a log, each with its turn among those of all slots.
     pub turns: Mutex<VecDeque<(IndexRequest, u64)>>,
     /// When the last look at the log of settings began that was answered.

@@ -4,7 +4,6 @@
 //! if they depend on one. That is stored before the ends are used, and before any further query. So no extent is closed below an end
 //! that a cut has, however long a collector was paused. The time that this takes is the store's, and no outage of the streams.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use etg_core::FileMap;
@@ -12,34 +11,18 @@ use etg_planner::{Cause, Failure, Task};
 use etg_rpc::Route;
 use etg_rpc::protocol::{Answer, Call, CopyId};
 use etg_source::{Change, Ends, Followed, PackedMap, Query};
-use etg_stream::{StreamEnd, StreamId};
+use etg_stream::StreamId;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::driver::Driver;
+use super::file_keeper::Keeper;
 use super::halt::Halt;
 
 /// While a file may be truncated next, its collector is asked again this often.
 const UNDECIDED_INTERVAL: Duration = Duration::from_millis(50);
 /// A larger map is not sent with a query, and collectors fetch it.
 const SENT_BYTES_MAX: usize = 512 << 10;
-
-/// The leader's knowledge of the map. Its lock is held from a query until the answer is stored.
-pub struct Keeper {
-    map: FileMap,
-    /// The map, and the turns of the collectors that it has been sent to.
-    packed: PackedMap,
-    sent_to: Vec<u64>,
-    /// The number of the last query, and the ends that it has found, which the planner may not have yet.
-    found: (u64, BTreeMap<StreamId, StreamEnd>),
-}
-
-impl Keeper {
-    fn set(&mut self, map: FileMap) {
-        (self.packed, self.map) = (PackedMap::of(&map), map);
-        self.sent_to.clear();
-    }
-}
 
 impl Driver<'_> {
     pub async fn keeps_file_map(&self) -> bool {

@@ -38,7 +38,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::content::{LENGTH_ZEROS_MAX, hole_bytes};
 use self::ending::Names;
-pub use self::following::{Followed, PackedMap, Query};
+pub use self::following::{PackedMap, Query};
 pub use self::inventory::{Holding, Inventory};
 pub use self::naming::{Naming, rank_in, rotated_from, uncompressed};
 use self::reader::FileReader;
@@ -46,7 +46,9 @@ pub use self::tracking::{Catalog, FileSet};
 use self::tracking::{LookError, Purpose, Tracker};
 use self::view::View;
 use crate::fixed_reader::FixedReader;
-use crate::source::{Change, Ending, Ends, FileEnd, Reader, Readers, Source, SourceError};
+use crate::source::{
+    Change, Ending, Ends, FileEnd, Followed, Reader, Readers, Source, SourceError,
+};
 use crate::stream_file::StreamFile;
 use crate::syncing::Synced;
 use crate::tears::RecordFile;

@@ -19,7 +19,7 @@ use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::files::{Followed, Query};
+use crate::files::{PackedMap, Query};
 use crate::stream_file::StreamFile;
 
 /// A set of append-only streams that can be read again.
@@ -171,6 +171,19 @@ pub struct Ends {
     pub has_map: bool,
 }
 etg_core::growable!(Ends);
+
+/// A collector's answer to a [`Query`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Followed {
+    /// The ends under the leader's map.
+    Ends(Ends),
+    /// The ends under the next revision, which the leader must store before it uses them or asks again. It records these losses.
+    Revised(Ends, PackedMap, Vec<String>),
+    /// A file may be truncated next, so no end can be told yet. That is no outage.
+    Undecided,
+    /// The collector knows of another revision than the leader's.
+    Outdated,
+}
 
 /// Reads one interval, and nothing beyond its end. After an error it must be dropped.
 #[async_trait]

@@ -8,21 +8,7 @@ use std::str::FromStr;
 use object_store::path::Path;
 
 use crate::folder::create_durably;
-use crate::{Store, StoreError};
-
-/// Who serves a bucket. As text, it is the scheme of the bucket's URL.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display, strum::EnumString)]
-pub enum Provider {
-    /// Amazon S3, or a server that speaks its protocol.
-    #[strum(serialize = "s3")]
-    S3,
-    /// Google Cloud Storage.
-    #[strum(serialize = "gs")]
-    Google,
-    /// Azure Blob Storage, whose containers are buckets.
-    #[strum(serialize = "az")]
-    Azure,
-}
+use crate::{Provider, Store, StoreError};
 
 /// A folder, or a URL such as `s3://BUCKET/PREFIX`. It never holds a secret, so it may be shown and passed on.
 #[derive(Clone, Debug, PartialEq, Eq, derive_more::Display)]

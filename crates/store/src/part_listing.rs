@@ -13,11 +13,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use etg_core::{Awaited, Doubt, Doubts, Export, OutputCounts, PartSummary, TraceNotes};
-use etg_span::{Shard, TraceId, TraceKey};
-use etg_table::{IndexKind, Past, Record};
+use etg_core::{Doubt, Doubts, Export, OutputCounts, PartSummary, TraceNotes};
+use etg_span::{TraceId, TraceKey};
+use etg_table::{IndexKind, Record};
 
-use crate::{Section, Store, StoreError, StoredPlan};
+use crate::Section;
 
 /// The marks of some traces.
 pub type Marks = BTreeMap<TraceId, Doubts>;
@@ -28,24 +28,27 @@ pub struct PartListing {
     pub(crate) summary: PartSummary,
     /// Each element of its records, after its index and its key.
     pub(crate) records: Arc<BTreeSet<(IndexKind, u64, Vec<u8>)>>,
-    traces: BTreeMap<TraceId, Listed>,
+    pub(crate) traces: BTreeMap<TraceId, Listed>,
     /// Retention has deleted its sampled traces.
-    has_sampled_expired: bool,
+    pub(crate) has_sampled_expired: bool,
 }
 
 #[derive(Clone, Debug)]
-struct Listed {
-    section: Section,
+pub(crate) struct Listed {
+    pub(crate) section: Section,
     /// The hashes of its spans. Those of a large trace are among the late spans instead.
-    spans: BTreeSet<u64>,
-    export: Export,
+    pub(crate) spans: BTreeSet<u64>,
+    pub(crate) export: Export,
     /// It was released without a span that it may have awaited.
-    has_lacks: bool,
-    marks: Option<Doubts>,
+    pub(crate) has_lacks: bool,
+    pub(crate) marks: Option<Doubts>,
 }
 
 /// The class and the spans of the trace that `element` of the index `kind` releases, if it does.
-fn release_in(kind: IndexKind, element: &[u8]) -> Option<(TraceId, Section, BTreeSet<u64>)> {
+pub(crate) fn release_in(
+    kind: IndexKind,
+    element: &[u8],
+) -> Option<(TraceId, Section, BTreeSet<u64>)> {
     let section = match kind {
         IndexKind::Records => Section::Traces,
         IndexKind::SampledRecords => Section::Sampled,
@@ -53,46 +56,6 @@ fn release_in(kind: IndexKind, element: &[u8]) -> Option<(TraceId, Section, BTre
     };
     let record = IndexKind::decode::<Record>(element).next()?.ok().filter(Record::is_release)?;
     Some((record.id(), section, record.output_spans()?.iter().map(|it| it.0).collect()))
-}
-
-impl Store {
-    /// The listing of the part with this `summary`, if all its records are left. A part with early pieces has none, as exporters need those.
-    pub async fn part_listing(
-        &self,
-        plan: &StoredPlan,
-        shard: Shard,
-        summary: PartSummary,
-    ) -> Result<Option<PartListing>, StoreError> {
-        let Some(pages) = self.salvaged_records(plan, shard, summary.output).await? else {
-            return Ok(None);
-        };
-        let elements = pages.iter().flat_map(|page| page.elements());
-        let records =
-            BTreeSet::from_iter(elements.map(|(kind, key, it)| (kind, key.0, it.to_vec())));
-        let mut pasts = BTreeMap::<_, Past>::new();
-        let kinds = [IndexKind::Records, IndexKind::SampledRecords];
-        for (kind, _, element) in records.iter().filter(|it| kinds.contains(&it.0)) {
-            for record in IndexKind::decode::<Record>(element) {
-                let Ok(record) = record else { return Ok(None) };
-                let past = pasts.entry((*kind, record.id())).or_default();
-                past.add(record, &(plan.window..plan.window.next()));
-            }
-        }
-        if pasts.values().any(|it| it.rarities.as_ref().is_some_and(|it| it.pieces.is_some())) {
-            return Ok(None);
-        }
-        let has_sampled_expired = self.has_sampled_expired(plan.window).await?;
-        let listed = |(kind, _, element): &(IndexKind, u64, Vec<u8>)| {
-            let (id, section, spans) = release_in(*kind, element)?;
-            let Past { lacks, export, .. } = &pasts[&(*kind, id)];
-            // Nearly every trace has a guessed lack of that kind.
-            let has_lacks = lacks.iter().any(|it| it.signature.awaited() != Awaited::FollowUp);
-            let listed = Listed { section, spans, export: *export, has_lacks, marks: None };
-            (!(has_sampled_expired && section.is_sampled())).then_some((id, listed))
-        };
-        let traces = records.iter().filter_map(listed).collect();
-        Ok(Some(PartListing { summary, records: records.into(), traces, has_sampled_expired }))
-    }
 }
 
 impl PartListing {

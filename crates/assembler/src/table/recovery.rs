@@ -29,7 +29,7 @@ use super::indexes::{Additions, File, Indexes, Place, RowsSaved};
 use super::listing::blocks_of;
 use super::rare::RareTraces;
 use super::spans::Spans;
-use super::taking::Takings;
+use super::takings::Takings;
 use super::under_way::Searches;
 use super::{Table, table_of};
 use crate::Assembler;

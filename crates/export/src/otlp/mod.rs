@@ -30,6 +30,7 @@ mod rejections;
 mod request;
 mod response;
 mod set_aside;
+mod settings;
 mod size_limit;
 mod standing;
 mod takeover;
@@ -58,6 +59,7 @@ use self::mending::{Mending, Pace};
 pub use self::metrics::MetricsSender;
 use self::progress::Progress;
 use self::request::{Request, Spans};
+pub use self::settings::Settings;
 pub use self::target::{Protocol, Target, parse_headers};
 pub use self::tenant_header::tenant_header_name;
 use self::tenants::Pool;
@@ -68,7 +70,7 @@ use crate::reading::{BATCH_BYTES, Batch, Batches, Reread, Sizes, Source, read_ag
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
 use crate::unavailable::retry_while_unavailable;
-use crate::{ExportError, Health, Selection, early};
+use crate::{ExportError, Health, early};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
@@ -77,27 +79,6 @@ const RETRY_TURN: Duration = Duration::from_millis(500);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end of a store, so many refusals in a row show that the backend refuses everything.
 const LAST_REFUSALS_MAX: u32 = 10_000;
-
-/// Where and how to export.
-pub struct Settings {
-    /// The receiver.
-    pub target: Target,
-    /// Which traces to send.
-    pub selection: Selection,
-    /// The name under which the checkpoint is kept in the store.
-    pub name: String,
-    /// Whether the user has chosen the name, and so says that its checkpoint is this export's. Otherwise a
-    /// checkpoint that was saved for another target is refused.
-    pub is_name_chosen: bool,
-    /// The user says that the target is the backend to which the name's checkpoint belongs, however it differs.
-    pub is_same_backend: bool,
-    /// The export is divided into at least so many shares, which must be a power of two.
-    pub shares: crate::Sharing,
-    /// The maximum size of a request. It is lowered for a while if the receiver takes only smaller ones.
-    pub request_bytes_max: usize,
-    /// Whether to stop when the receiver calls spans invalid, instead of recording that and continuing.
-    pub stops_on_rejection: bool,
-}
 
 struct Exporter<'a> {
     job: &'a Job,
@@ -116,25 +97,6 @@ struct Exporter<'a> {
     backlog_losses: BacklogLosses,
     /// When it last looked whether retention has deleted unpinned stretches.
     expired_at: Instant,
-}
-
-impl Settings {
-    /// Fails if no export could start with these settings.
-    pub fn check(&self) -> Result<(), ExportError> {
-        Client::new(&self.target).map(drop)
-    }
-
-    /// Fails unless this export may go on from a checkpoint that was saved for another target.
-    fn allow_takeover(&self) -> Result<(), ExportError> {
-        let name = &self.name;
-        match self.is_name_chosen || self.is_same_backend {
-            true => Ok(()),
-            false => Err(ExportError::Refused(format!(
-                "the checkpoint {name} belongs to an export with another URL, other headers or another \
-                 client certificate; give `--name {name}` to go on from it, or another --name to send every trace"
-            ))),
-        }
-    }
 }
 
 /// Makes retention wait for an export that is yet to be [run], unless it is registered already.

@@ -17,6 +17,7 @@
 //! For example, a Collector's requests are usually 0.2 s old. From 100 s on its link carries only half of them. At 112 s they are 6 s
 //! old, and it is noted as late twice a second. If its clock is set back by 6 s instead, it has rewound.
 
+mod median;
 mod trend;
 
 use std::collections::HashMap;
@@ -26,6 +27,7 @@ use etg_core::{ConnectionId, ForwarderLink, Notice, SenderAddress, SenderFact, S
 use etg_senders::LOSS_MILLIS_MIN;
 use tokio::time::Instant;
 
+use self::median::median;
 use self::trend::{Request, Trend};
 
 const LATE_MILLIS_MIN: i64 = SenderFact::LATE_MILLIS_MIN;
@@ -224,10 +226,6 @@ impl Track {
         }
         has_lasted && !run.has_paused
     }
-}
-
-fn median([a, b, c]: [i64; 3]) -> i64 {
-    a.min(b).max(a.max(b).min(c))
 }
 
 /// What is known of the client that has sent a request.

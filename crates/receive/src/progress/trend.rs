@@ -13,6 +13,8 @@
 use etg_core::SenderFact;
 use etg_senders::LEASE_MILLIS;
 
+use super::median::median;
+
 const FRESH_MILLIS_MAX: i64 = SenderFact::LATE_MILLIS_MIN;
 /// Requests overtake each other by up to this much.
 const JITTER_MILLIS: i64 = 700;
@@ -102,7 +104,7 @@ impl Trend {
     }
 
     fn median(&self, value: impl Fn(Request) -> i64) -> i64 {
-        super::median(self.recent.map(value))
+        median(self.recent.map(value))
     }
 
     /// Takes in a `request`, and returns the fact about its sender's queue if one is due.

@@ -18,6 +18,7 @@
 
 mod in_lines;
 mod losses;
+mod newcomer;
 mod placing;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +29,7 @@ use etg_span::Format;
 use tokio::time::Instant;
 
 pub use self::losses::{is_needed, is_passing};
-use self::placing::Newcomer;
+use self::newcomer::Newcomer;
 use super::copies::{CopyWatch, Likeness};
 use super::ending::Names;
 use super::facts::Seen;

@@ -7,8 +7,6 @@ use flate2::Compression;
 use flate2::read::{DeflateDecoder, DeflateEncoder};
 use serde::{Deserialize, Serialize};
 
-use crate::source::Ends;
-
 /// No map is larger than this as JSON.
 const MAP_BYTES_MAX: u64 = 256 << 20;
 
@@ -24,19 +22,6 @@ pub struct Query {
     pub progress: Vec<StreamState>,
 }
 etg_core::growable!(Query);
-
-/// A collector's answer to a [`Query`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Followed {
-    /// The ends under the leader's map.
-    Ends(Ends),
-    /// The ends under the next revision, which the leader must store before it uses them or asks again. It records these losses.
-    Revised(Ends, PackedMap, Vec<String>),
-    /// A file may be truncated next, so no end can be told yet. That is no outage.
-    Undecided,
-    /// The collector knows of another revision than the leader's.
-    Outdated,
-}
 
 /// A [`FileMap`] as compressed JSON, which unlike the encoding of calls can leave fields out.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

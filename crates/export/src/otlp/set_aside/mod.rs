@@ -20,6 +20,7 @@
 //!
 //! An object with early pieces counts as lost if it vanishes and this process has not sent it: see [`mending`](super::mending).
 
+mod kinds;
 mod schedule;
 
 use std::cell::{Cell, RefCell};
@@ -33,7 +34,7 @@ use etg_store::{
 };
 use tracing::{error, warn};
 
-use self::schedule::{Owner, RECENT_FAILURES_MAX, Sending, Track, Turn};
+use self::kinds::{Owner, RECENT_FAILURES_MAX, Sending, Track, Turn};
 use super::backlog::{RETRY_BACKOFF_MAX, backoff};
 use super::delivery::{Delivery, FIRST_GROUPS, Leftover, Origin, Tally};
 use super::losses;

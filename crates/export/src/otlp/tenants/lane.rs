@@ -8,7 +8,7 @@ use futures::future::AbortHandle;
 
 use super::parcel::Parcel;
 use super::pool::{Charge, Priority};
-use super::review::Trend;
+use super::trend::Trend;
 use crate::otlp::backlog::{Backlog, Stretch, backoff};
 use crate::otlp::in_flight::REQUESTS_MAX;
 use crate::otlp::standing::{PROBE_BACKOFF_MAX, Standing};

@@ -3,22 +3,17 @@
 //! The store has all tenants' traces mixed. So one reading serves every tenant that is owed something in its range, and hundreds
 //! of tenants that recover together cost no more reading than one.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use etg_core::{Tenant, WindowId};
-use etg_store::StoreError;
-use futures::{FutureExt, StreamExt, stream};
+use futures::FutureExt;
 
 use super::parcel::{Parcel, by_tenant};
 use super::pool::Priority;
+use super::reading::{Claim, Reading, is_near};
 use super::{Dispatcher, Event};
 use crate::ExportError;
 use crate::otlp::backlog::{Stretch, Terms};
-use crate::otlp::request::Request;
-use crate::otlp::set_aside::{self, Queue};
-use crate::position::Position;
-use crate::reading::{Reread, Sizes, Source, read_again};
 use crate::trace::ExportedTrace;
 
 /// Failing tenants cause a reading this often at most, as it most likely leads to nothing.
@@ -28,106 +23,6 @@ const COPY_BYTES: usize = 4 << 20;
 const COPY_TIME: Duration = Duration::from_secs(2);
 /// A reading that several tenants share takes up to so many batches, if the pool has room for their requests.
 const BATCHES_MAX: usize = 8;
-const WRITES_AT_ONCE: usize = 16;
-
-/// A stretch that is being read again.
-pub struct Claim {
-    /// It has none if it is from the common backlog.
-    tenant: Option<Tenant>,
-    stretch: Stretch,
-    /// Its traces so far.
-    traces: Vec<ExportedTrace>,
-    /// What is still to be read, or else how many of its spans were not found.
-    rest: Result<Stretch, u64>,
-    has_gaps: bool,
-    /// It could not be set aside.
-    is_uncopied: bool,
-    /// The windows of which early pieces may be gone.
-    lost_pieces: Option<(WindowId, WindowId)>,
-}
-
-impl Claim {
-    fn new(tenant: Option<Tenant>, stretch: Stretch) -> Self {
-        let (traces, has_gaps, is_uncopied, lost_pieces) = Default::default();
-        Self { tenant, stretch, traces, rest: Ok(stretch), has_gaps, is_uncopied, lost_pieces }
-    }
-}
-
-/// Whether a reading of `first` can serve `other` too, without opening a further part. Opening is most of its cost.
-fn is_near(first: &Stretch, other: &Stretch) -> bool {
-    let (start, end) = (other.start, first.end);
-    start >= first.start && (start.window, start.shard) <= (end.window, end.shard)
-}
-
-/// One pass over a range of the output.
-pub struct Reading {
-    number: u64,
-    pub is_copying: bool,
-    claims: Vec<Claim>,
-}
-
-impl Reading {
-    /// Reads one batch from the first place that is claimed, and returns how many bytes of that it has kept.
-    async fn advance(
-        &mut self,
-        (source, position, sizes): (&Source, Position, Sizes),
-    ) -> Result<Option<usize>, StoreError> {
-        let rests = || self.claims.iter().filter_map(|it| it.rest.ok());
-        let Some(first) = rests().min_by_key(|it| it.start) else { return Ok(None) };
-        let selection = first.terms.selection;
-        let alike = rests().filter(|it| is_near(&first, it) && it.terms.selection == selection);
-        let end = alike.map(|it| it.end).fold(first.end, Ord::max);
-        let source = source.as_selected_by(selection);
-        let Reread { traces, goes_on_at, may_lack_pieces, has_gaps } =
-            read_again(&source, (first.start..end, position), sizes).await?;
-        let reached = goes_on_at.unwrap_or(end);
-        let mut of_tenants = BTreeMap::<_, Vec<_>>::new();
-        traces.iter().for_each(|it| of_tenants.entry(&it.notes.tenant).or_default().push(it));
-        let (all, mut bytes) = (Vec::from_iter(&traces), 0);
-        for claim in &mut self.claims {
-            let is_reached = |it: &Stretch| it.start < reached && it.terms.selection == selection;
-            let Some(rest) = claim.rest.ok().filter(is_reached) else { continue };
-            let own = claim.tenant.as_ref().map_or(Some(&all), |it| of_tenants.get(it));
-            let own = own.into_iter().flatten().filter_map(|it| it.copy(rest.start..rest.end));
-            let own = Vec::from_iter(own);
-            bytes += own.iter().map(|it| it.content.whole_bytes()).sum::<usize>();
-            claim.rest =
-                rest.after(own.iter().map(|it| it.content.len() as u64).sum(), Some(reached));
-            claim.traces.extend(own);
-            claim.has_gaps |= has_gaps;
-            if may_lack_pieces && !rest.terms.is_unpinned {
-                claim.lost_pieces = Some((claim.stretch.start.window, reached.window));
-            }
-        }
-        Ok(Some(bytes))
-    }
-
-    /// Sets what it has read aside. A claim for which that fails is as it was before, but is unpinned if it would fail again. A bucket
-    /// may just be unavailable, whereas a disk is full.
-    async fn copy(&mut self, queue: &Queue, is_in_bucket: bool) {
-        let mut of_tenants = BTreeMap::<_, Vec<_>>::new();
-        self.claims
-            .iter_mut()
-            .for_each(|it| of_tenants.entry(it.tenant.clone()).or_default().push(it));
-        let write = async |claims: Vec<&mut Claim>| {
-            let requests =
-                Vec::from_iter(claims.iter().filter_map(|it| Request::of(&it.traces, 0)));
-            let fits = requests.iter().all(set_aside::fits);
-            let is_written = fits && queue.add(&requests, 1).await.is_ok();
-            for claim in claims {
-                claim.traces.clear();
-                if !is_written {
-                    claim.stretch.terms.is_unpinned = queue.is_limited() && !(fits && is_in_bucket);
-                    *claim = Claim {
-                        is_uncopied: true,
-                        ..Claim::new(claim.tenant.take(), claim.stretch)
-                    };
-                }
-            }
-        };
-        stream::iter(of_tenants.into_values()).for_each_concurrent(WRITES_AT_ONCE, write).await;
-    }
-}
 
 impl Dispatcher<'_> {
     /// Begins to read what some tenant may send now.

@@ -10,6 +10,7 @@ use etg_core::{FileChain, FileId, Usage};
 use etg_span::Format;
 
 use super::Account;
+use super::newcomer::Newcomer;
 use crate::files::facts::Seen;
 use crate::files::generations;
 use crate::files::listing::Entry;
@@ -18,16 +19,6 @@ use crate::files::recognising::Other;
 
 /// A rotated file that ends within a line is over once it has been idle for this long, and has a successor.
 const UNFINISHED_MAX: Duration = Duration::from_secs(60);
-
-/// Some bytes of a file that need a place.
-pub struct Newcomer {
-    /// The name under which they were written.
-    pub family: String,
-    pub is_rotated: bool,
-    pub seen: Seen,
-    /// The file and the byte from which it is new, if it was read before.
-    pub known: Option<(FileId, u64)>,
-}
 
 impl Account<'_> {
     /// Places the files that are `new`, oldest first, and then what closed files have gained.
