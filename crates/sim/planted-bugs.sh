@@ -205,7 +205,7 @@ plant lag-falls-without-evidence the_lag_of_copies_is_remembered \
 
 file=leader/src/copies.rs
 plant rounds-of-a-copy-are-forgotten traces_stay_whole_when_only_a_copy_is_left_that_is_made_in_long_rounds \
-    'standstills.round()' 'None'
+    'standstills.round(survey.are_all_seen)' 'None::<std::time::Duration>'
 
 file=leader/src/standstills.rs
 plant broken-copy-is-awaited a_copy_that_stands_still \
@@ -819,7 +819,8 @@ file=planner/src/receivers/full_log.rs
 plant full-log-is-not-pinned 'a_full_log_of_any_size stops_a_log_of_a_small_size a_full_log_loses_no' \
     'self.shared.written_off_until.is_none()' 'false'
 plant pin-expires drops_nothing_until_an_operator_acts \
-    'return self.shared.written_off_until.is_none();' 'return self.shared.written_off_until.is_none() && self.shared.interruption.is_none_or(|it| it.seen_millis < 300_000);'
+    'self.shared.written_off_until.is_none()' \
+    'self.shared.written_off_until.is_none() && self.shared.interruption.is_none_or(|it| it.seen_millis < 300_000)'
 plant gap-unpins-nothing once_a_gap_is_accepted \
     'self.shared.interruption.take_if(|it| it.left.time < time).is_some()' 'false'
 

@@ -173,7 +173,7 @@ plant 45-bad-sector-passes a_segment_that_cannot_be_read \
 
 file=export/src/otlp/mod.rs
 plant 03-refused-trace-is-given-up 'a_trace_that_alone_fails calls_everything_invalid fails_two_requests_in_three' \
-    'backlog.insert(it.postponed(failures))' '_ = it'
+    'backlog.insert(Stretch { terms, ..it }.postponed(failures))' '_ = it'
 
 file=etg/src/commands/up/supervisor.rs
 plant 05-run-ends-before-its-exporter a_run_that_ends_succeeds_only_once \
@@ -187,7 +187,7 @@ file=etg/src/node/identity.rs
 plant 08-nodes-outlive-their-store nodes_neither_acknowledge \
     'found.id != manifest.id' 'false'
 plant 08-nodes-outlive-a-restore 'put_back_object_by_object has_lost_its_newest_windows' \
-    'matches!(witness.is_put_back().await, Ok(true))' 'false'
+    'matches!(is_put_back, Ok(true))' 'false'
 
 file=assembler/src/table/recovery.rs
 plant 08-newer-table-is-believed newer_than_the_windows_of_a_copy \
@@ -814,7 +814,7 @@ plant 152-refused-size-is-asked-for-ever large_request_was_refused \
 suite=etg_store
 file=store/src/disk.rs
 plant 37-inodes-are-no-room a_disk_is_as_full \
-    'share.map_or(self.free_bytes, |it| it.min(self.free_bytes.into()) as u64)' 'self.free_bytes'
+    'std::cmp::min_by_key(self.blocks, self.inodes, |it| it.free_bytes)' 'self.blocks'
 
 suite=scripted
 file=store/src/retention.rs
@@ -900,7 +900,7 @@ plant 62-outage-lengthens-a-filling-lookback copy_of_a_forgotten_span \
 suite=program
 file=etg/src/commands/accept_gap/mod.rs
 plant 44-freed-start-after-a-rewind-is-not-found without_its_newest_plans \
-    'search.give_up_freed_starts(folder).await?' 'false'
+    'search.give_up_freed_starts().await?' 'false'
 
 file=etg/src/commands/accept_gap/plans.rs
 plant 44-lines-are-rewound-past-a-freed-start then_refuses_and_sets_nothing_aside \
@@ -981,7 +981,7 @@ plant a-file-is-closed-within-a-line a_renamed_file_stays_open \
 suite=rotation
 file=source/src/files/account.rs
 plant a-truncation-awaits-no-copy each_line_that_a_truncation \
-    'Likeness::Fresh => self.leave_unplaced(seen, Verdict::Undecided)' 'Likeness::Fresh => {}'
+    'self.leave_unplaced(seen, Verdict::Undecided)' '()'
 file=source/src/files/naming.rs
 plant generations-count-upwards positions_run_on \
     'Reverse(it)' 'Reverse(GENERATIONS_MAX - it)'
