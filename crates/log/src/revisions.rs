@@ -36,7 +36,7 @@ impl Log {
             {
                 announced = announced.max(revision);
                 let beat = fastrand::u64(..).to_le_bytes().to_vec();
-                _ = self.objects.replace(&HEARTBEAT.into(), beat.into()).await;
+                _ = self.objects.overwrite(HEARTBEAT, beat).await;
             }
             sleep(HEARTBEAT_INTERVAL).await;
         }
