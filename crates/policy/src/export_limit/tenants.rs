@@ -150,9 +150,10 @@ impl TenantLimits {
         let share = window.share_of(own_demand, &self.parts);
         let limit = &mut self.parts.get_mut(&key).expect("it was just added").limit;
         limit.allot(window.per_second * share, window.terms.shards, tenants);
+        // The estimate of a demand swings with each batch, so an equal part is reckoned as if there were one tenant fewer.
         let is_thinned = tenants > 1
             && limit.credit_seconds_min > BATCH_SECONDS + BURST_SECONDS
-            && known_demand > window.shard_per_second() / tenants as f64;
+            && known_demand > window.shard_per_second() / (tenants - 1) as f64;
         let lacking_seconds = if is_thinned { (-offer.room()).max(0.0) } else { 0.0 };
         limit.withheld = 1.0 - (BURST_SECONDS / (BURST_SECONDS + lacking_seconds)).powi(3);
         window.uncharged = Some((key, offer));
