@@ -178,7 +178,7 @@ fn running_nodes_get_a_key_with_the_upgrade_that_does_not_follow_from_the_stores
     assert!(!is_served(&connect()));
     // The traces up to 90 have a reach of lines behind them.
     world.await_traces(&mut assembler, 30);
-    assert!(world.status_text().contains("planning"));
+    assembler.runs_until("the status to reach it", || world.status_text().contains("planning"));
 }
 
 /// Version 15 gave addresses, and names with a number, other signatures.
