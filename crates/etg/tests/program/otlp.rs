@@ -192,7 +192,9 @@ fn what_is_bad_is_reported_and_stops_nothing() {
     for format in BOTH {
         let world = World::new(1);
         let whole = request(format, &[span(1, 1, "in a broken record", true)]);
-        world.append(0, framed(format, &[&whole[..], b"\x0f"].concat()));
+        // A whole request in JSON is read whatever follows it on its line, so that one is broken before its last brace.
+        let (start, end) = whole.split_at(whole.len() - usize::from(format == Format::OtlpJson));
+        world.append(0, framed(format, &[start, b"\x0f", end].concat()));
         world.append(0, record(format, &[span(0, 1, "no ID", true), span(1, 2, "good", true)]));
         world.append(0, garbled_giant(format));
         world.append(0, record(format, &[span(1, 3, "after", false)]));
