@@ -16,6 +16,7 @@ mod following;
 mod generations;
 mod inventory;
 mod listing;
+mod long_end;
 mod naming;
 mod reader;
 mod recognising;

@@ -18,6 +18,7 @@ use super::content::{
     LENGTH_ZEROS_MAX, ZEROS_MIN, hole_bytes, read, sample, skip_zeros, text_length,
 };
 use super::listing::{Entry, IDLE_MIN, Listing, changing};
+use super::long_end::{last_long_record, searched_part};
 use super::naming::is_compressed;
 use crate::stream_file::tail;
 
@@ -25,7 +26,9 @@ use crate::stream_file::tail;
 const SEARCHED_BYTES: [u64; 3] = [16 << 10, 256 << 10, SEARCHED_BYTES_MAX];
 pub const SEARCHED_BYTES_MAX: u64 = 2 << 20;
 /// The same for the last line or record.
-const SEARCHED_END_BYTES: [u64; 3] = [32 << 10, 1 << 20, 33 << 20];
+const SEARCHED_END_BYTES: [u64; 2] = [32 << 10, 1 << 20];
+/// A longer one is sought in so many, which are never in memory at once.
+const SEARCHED_END_BYTES_MAX: u64 = 33 << 20;
 /// No more than this is uncompressed of a file's start, which may be a hole.
 const UNCOMPRESSED_BYTES_MAX: u64 = 64 << 20;
 /// A file can change within one tick of the file system's clock. So its times show a change only if they were this old.
@@ -266,19 +269,26 @@ impl Reading {
     }
 
     fn end(&self, bytes: Range<u64>) -> io::Result<Option<End>> {
-        for searched in SEARCHED_END_BYTES {
-            let from = bytes.end.saturating_sub(searched).max(bytes.start);
-            let last = read(&self.file, from..bytes.end)?;
-            if let Some((record, whole)) = last_record(&last, self.format, from == bytes.start) {
-                let (start, record) = (from + record.start as u64, &last[record]);
-                let last_span = match first_span(record, self.format) {
-                    First::Span(anchor) => Some(sample_of(record, start, anchor)),
-                    _ => None,
-                };
-                return Ok(Some(End { whole: from + whole as u64, last_span }));
+        let Self { ref file, format, .. } = *self;
+        let start_of_last = |searched| bytes.end.saturating_sub(searched).max(bytes.start);
+        let end_with = |record: &[u8], start, whole| {
+            let last_span = match first_span(record, format) {
+                First::Span(anchor) => Some(sample_of(record, start, anchor)),
+                _ => None,
+            };
+            Some(End { whole, last_span })
+        };
+        for from in SEARCHED_END_BYTES.map(start_of_last) {
+            let last = read(file, from..bytes.end)?;
+            if let Some((record, whole)) = last_record(&last, format, from == bytes.start) {
+                let start = from + record.start as u64;
+                return Ok(end_with(&last[record], start, from + whole as u64));
             }
         }
-        Ok(None)
+        let from = start_of_last(SEARCHED_END_BYTES_MAX);
+        let found = last_long_record(file, from..bytes.end, format, from == bytes.start)?;
+        let Some((record, whole)) = found else { return Ok(None) };
+        Ok(end_with(&searched_part(file, record.clone())?, record.start, whole))
     }
 
     fn gzip(&self, with_content: bool) -> io::Result<Facts> {
