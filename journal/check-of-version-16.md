@@ -12,7 +12,7 @@ Three independent checks tried fcd142e4 for 40 to 60 minutes each, and four more
 | The fixes of files | FF1 to FF8, six of them regressions | 8,616 traces from a real Collector, through an upgrade and kills |
 | The fixes of exporters, upgrades and the engine | FX1 to FX3, two of them regressions | 23,103 traces through four upgrades under load |
 
-[The bugs](bugs/README.md) have each find. **Fifteen of the 25 finds in the fixes were regressions, and four of those lost data**, although each fix had a test and its script passed. Two fixes did nothing, or too little, for their own scripts (FA1, FA8).
+[The bugs](bugs/README.md) have each find. **Fifteen of the 25 finds in the fixes were regressions, and at least four of those lost data**, although each fix had a test and its script passed. Two fixes did nothing, or too little, for their own scripts (FA1, FA8).
 The repairs of these finds have had no independent check of their own.
 
 ## The promises at fcd142e4
@@ -36,7 +36,8 @@ The checks of the fixes read the changed tests too, and found them as strict but
 - No test shows any more that an old web UI which goes on reporting holds an assembler back.
 - The simulator's checker of links is looser, as CL2 demands.
 
-Nobody else has read the later changes to the checkers `other_marks_are_truthful` and `an_open_end_is_stated_truthfully`, or to the tests of MK3 and of a Kafka follower's wait. The first is looser, which is why the frozen scenario `clock_ahead_marks_a_whole_trace_beside_damaged_tables` passes.
+The checker `other_marks_are_truthful` is looser since [KB12](bugs/kb12-lost-postings-beside-fast-clocks.md), which marks both of two histories that look alike. A second reading found the allowance as narrow as that case. Without it, the frozen scenarios `clock_ahead_marks_a_whole_trace_beside_damaged_tables` and `slow_clock_beside_damaged_tables` fail for a needless mark. The second had none at fcd142e4.
+Nobody else has read the changes to `an_open_end_is_stated_truthfully`, to the tests of MK3 and of a Kafka follower's wait, or to two tests whose JSON records must now be broken within their braces.
 `assemblers_that_cannot_hear_each_other_take_turns` passes without a fix, so SD4 is still open and needs another seed.
 
 ## Leads
