@@ -22,6 +22,8 @@ fn a_trace_that_is_set_aside_for_two_tenants_goes_to_each_with_its_own_spans() {
     send(&world, &[spans(["other", "web"], 8..9, 1..2, ERROR)]);
     exporter.runs_until("a trace", || !receiver.taken().is_empty());
     drop(exporter);
+    // No trace has pieces before the leader has turned them on.
+    wait_for("early pieces", || up.stderr().contains("adopting revision 1").then_some(()));
     let mut child = spans(["web", "web"], 1..2, 2..3, ERROR);
     child["scopeSpans"][0]["spans"][0]["parentSpanId"] = format!("{:016x}", 1).into();
     send(&world, &[child]);
