@@ -11,6 +11,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::stream_file::tail;
 
+/// No more of a file or a record is searched for its first span.
+pub const SEARCHED_BYTES_MAX: u64 = 2 << 20;
 /// A file that begins with so many zeros has a hole there.
 pub const ZEROS_MIN: u64 = 8;
 /// So many bytes of the length before a protobuf record can be zeros.

@@ -15,7 +15,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::anchors::{First, first_record, first_span, last_record};
 use super::content::{
-    LENGTH_ZEROS_MAX, ZEROS_MIN, hole_bytes, read, sample, skip_zeros, text_length,
+    LENGTH_ZEROS_MAX, SEARCHED_BYTES_MAX, ZEROS_MIN, hole_bytes, read, sample, skip_zeros,
+    text_length,
 };
 use super::listing::{Entry, IDLE_MIN, Listing, changing};
 use super::long_end::{last_long_record, searched_part};
@@ -24,7 +25,6 @@ use crate::stream_file::tail;
 
 /// The first span is sought in so many bytes, and then in more. A file whose first span lies deeper has no anchor.
 const SEARCHED_BYTES: [u64; 3] = [16 << 10, 256 << 10, SEARCHED_BYTES_MAX];
-pub const SEARCHED_BYTES_MAX: u64 = 2 << 20;
 /// The same for the last line or record.
 const SEARCHED_END_BYTES: [u64; 2] = [32 << 10, 1 << 20];
 /// A longer one is sought in so many, which are never in memory at once.

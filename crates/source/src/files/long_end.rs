@@ -9,8 +9,7 @@ use etg_span::Format;
 use memchr::{memchr_iter, memrchr};
 
 use super::anchors::{First, first_span};
-use super::content::read;
-use super::facts::SEARCHED_BYTES_MAX;
+use super::content::{SEARCHED_BYTES_MAX, read};
 use crate::filled_tears::RESOURCE_SPANS_TAG;
 use crate::long_records::pieces::LENGTH_BYTES;
 

@@ -15,7 +15,8 @@ use std::io;
 
 use etg_core::{FileChain, FileId, FileMap, Inode, KnownFile, Sample, StreamState, Usage};
 
-use super::facts::{Examiner, Finding, SEARCHED_BYTES_MAX, Seen, Wanted};
+use super::content::SEARCHED_BYTES_MAX;
+use super::facts::{Examiner, Finding, Seen, Wanted};
 use super::listing::{Entry, IDLE_MIN, Listing};
 use super::naming::{Naming, is_compressed, is_stream};
 use crate::stream_file::tail;
