@@ -40,6 +40,22 @@ The checker `other_marks_are_truthful` is looser since [KB12](bugs/kb12-lost-pos
 Nobody else has read the changes to `an_open_end_is_stated_truthfully`, to the tests of MK3 and of a Kafka follower's wait, or to two tests whose JSON records must now be broken within their braces.
 `assemblers_that_cannot_hear_each_other_take_turns` passes without a fix, so SD4 is still open and needs another seed.
 
+## Speed
+
+```sh
+etg-lab bench target-sale target-incident --seconds 16 --head-start 20s --patience 45s --seed 369636786
+```
+
+The first two rows are three alternating runs of release builds on 32 quiet cores, at 2M spans/s. Every answer was right.
+
+| Build | Sale: longest wait at the backend | Marked of 7,953 | Incident: longest wait | Marked of 198,743 |
+|---|---|---|---|---|
+| fcd142e4 | 9.3, 8.4, 8.6 s | 0 | 9.4, 9.9, 9.5 s | 0 |
+| c82b3535 | 27.5, 27.5, 27.9 s | 751 to 994 | 28.0, 28.4, 28.0 s | 1,758 to 2,015 |
+| After 2bb78785, one run of a development build on another machine | 8.7 s | 0 | Not run | |
+
+CPU and the bill were within the release's range or below it. The marks at c82b3535 were `receiver_outage`, without any failed request. That build still awaited a Collector that had been asked to reconnect (FS2), which is the likely cause. That was not traced, and the alternating runs are yet to be repeated.
+
 ## Leads
 
 - With `--log-size` on a bucket, and with thousands of slots, a receiver's listings may outlast its 8 s.
