@@ -77,8 +77,15 @@ fn two_selections_to_one_topic_do_not_fence_each_other() {
     for (flags, name) in [(PAY, "pay"), (WEB, "web")] {
         // One that is fenced would stand by for the rest of the test.
         let flags = format!("{flags} --name {name} --checkpoints-topic {name} --takeover 1h");
-        let exporter = kafka::export(&world, &brokers, "traces", &flags);
-        wait_for("its session", || exporter.stderr().contains("exporting to").then_some(()));
+        let start = || kafka::export(&world, &brokers, "traces", &flags);
+        let mut exporter = start();
+        wait_for("its session", || {
+            // A broker may not know a topic that was just made, and the exporter would rest for that hour too.
+            if exporter.stderr().contains("cannot read the configuration") {
+                exporter = start();
+            }
+            exporter.stderr().contains("exporting to").then_some(())
+        });
         exporters.push(exporter);
     }
     send(&world, &[spans(pay, 1..2, 1..2, ERROR), spans(web, 2..3, 1..2, ERROR)]);
