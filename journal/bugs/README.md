@@ -758,3 +758,5 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | TL12 | [Nothing restores a lost `files/`](tl12-lost-map-of-files.md) | fixed |
 | TL13 | [A machine that was out of reach during a restore returned, and halted the restored cluster](tl13-a-machine-returns-after-a-restore.md) | fixed |
 | UE1 | [After a reload of HAProxy, a lost machine makes SDKs drop their spans](ue1-reloaded-balancer.md) | fixed |
+|  | [A test restarts a node whose predecessor still holds the port](ci1-killed-node-still-holds-its-port.md) | fixed |
+|  | [The search for a file's last record breaks a collector's budget](last-record-read-outside-the-budget.md) | fixed |

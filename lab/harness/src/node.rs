@@ -74,10 +74,11 @@ impl Node {
             .with_context(|| format!("{} {} was gone before {signal:?}", self.role, self.id))
     }
 
-    /// Kills the node and waits until it is dead.
+    /// Kills the node and waits until it is dead, so that its ports are free for a successor.
     pub fn kill(&self) {
         self.signal(Signal::KILL);
-        assert!(wait_until(KILL_TIMEOUT, || !self.is_alive()), "{self:?} outlives SIGKILL");
+        let is_dead = || !self.is_alive() && !proc::is_dying(self.pid);
+        assert!(wait_until(KILL_TIMEOUT, is_dead), "{self:?} outlives SIGKILL");
     }
 
     /// Pauses the node and waits until all its threads have stopped.
@@ -110,10 +111,24 @@ impl Node {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::process::Command;
+    use std::process::{Command, Stdio};
 
     use super::*;
     use crate::Process;
+
+    /// The kernel frees a process's memory before it closes its files, which takes a while if there is much.
+    #[test]
+    fn a_killed_node_has_closed_its_files() {
+        // It fills its buffer, and then waits for a reader.
+        let mut command = Command::new("dd");
+        command.args(["if=/dev/zero", "bs=4G", "count=1"]).stdout(Stdio::piped());
+        let mut process = command.spawn().unwrap();
+        let node = Node { pid: process.id(), ..Node::default() };
+        assert!(wait_until(KILL_TIMEOUT, || node.peak_memory_bytes() > Some(1 << 30)));
+        node.kill();
+        assert_eq!(fs::read_dir(format!("/proc/{}/fd", node.pid)).unwrap().count(), 0);
+        process.wait().unwrap();
+    }
 
     #[test]
     fn a_process_that_has_the_id_of_a_dead_node_is_not_taken_for_it() {

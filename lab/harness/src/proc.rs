@@ -23,6 +23,14 @@ pub fn is_stopped(pid: u32) -> bool {
     fs::read_dir(format!("/proc/{pid}/task")).is_ok_and(|threads| threads.flatten().all(is_stopped))
 }
 
+/// Whether a process has lost its memory, but may still hold ports and locks. Its last thread closes those.
+pub fn is_dying(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|status| {
+        let is_dead = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+        !status.contains("VmSize") && !is_dead
+    })
+}
+
 /// The most resident memory that a process has had.
 pub fn peak_bytes(pid: u32) -> Option<u64> {
     Some(number(&format!("{pid}/status"), "VmHWM:")? * 1024)

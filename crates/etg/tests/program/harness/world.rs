@@ -287,9 +287,14 @@ impl World {
             reserve_ports();
             pids.is_empty().then_some(())
         });
+        // A process that is dying has lost its memory, and with it the variable by which its world knows it.
         let mut dying = entries(Path::new("/proc"));
+        dying.retain(|it| fs::read(it.join("comm")).is_ok_and(|name| name == b"etg\n"));
+        let mut dying = Vec::from_iter(
+            dying.iter().filter_map(|it| it.file_name()?.to_str()?.parse::<u32>().ok()),
+        );
         wait_for("killed processes to close their files", || {
-            dying.retain(|process| is_dying(process));
+            dying.retain(|&pid| etg_harness::proc::is_dying(pid));
             reserve_ports();
             dying.is_empty().then_some(())
         });
@@ -305,14 +310,6 @@ impl World {
             log.lines().skip(skipped).for_each(|line| eprintln!("{}: {line:.300}", path.display()));
         }
     }
-}
-
-/// Whether this folder of `/proc` is that of an `etg` which may still hold ports and locks, although its memory is gone,
-/// and with it the variable by which its world knows it.
-fn is_dying(process: &Path) -> bool {
-    let status = fs::read_to_string(process.join("status")).unwrap_or_default();
-    let is_dead = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
-    status.starts_with("Name:\tetg\n") && !status.contains("VmSize") && !is_dead
 }
 
 impl Drop for World {
