@@ -3,6 +3,7 @@
 //! An exporter may split a trace over requests, and promises each span at least once. So a span that an earlier request
 //! has brought is only counted. One that is twice in the same request stays in the digest, and the judge then finds it.
 
+use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -17,7 +18,7 @@ use libdeflater::Decompressor;
 use super::reader::Printed;
 use super::walk::{self, TraceId};
 use super::wire::{GRPC_PREFIX_BYTES, Packing};
-use crate::bench::server::{LOOPBACK, Server};
+use crate::bench::server::Server;
 
 /// From the last byte of a request until its spans count as delivered, and it is answered.
 const LATENCY: Duration = Duration::from_millis(30);
@@ -51,10 +52,10 @@ struct Piece {
 }
 
 impl Backend {
-    pub fn start() -> Result<Self> {
+    pub fn start(address: SocketAddr) -> Result<Self> {
         let received = Arc::<Mutex<Received>>::default();
         let shared = received.clone();
-        let server = Server::start("backend", LOOPBACK, move |_, message| {
+        let server = Server::start("backend", address, move |_, message| {
             let (received, done_at) = (shared.clone(), Instant::now() + LATENCY);
             async move {
                 tokio::task::spawn_blocking(move || take(&received, &message, done_at)).await??;

@@ -9,8 +9,11 @@ use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 
 use anyhow::{Context, Result};
 
+use crate::bench::server::LOOPBACK;
+
 const MEETING_PORT: u16 = 7070;
 const SHARD_PORT: u16 = 7071;
+const BACKEND_PORT: u16 = 7072;
 /// The leading machine sends one part in so many of the traffic.
 const LEADING_SHARE_ONE_IN: u64 = 50;
 
@@ -60,6 +63,11 @@ impl Machines {
 
     pub fn meeting_address(&self) -> Option<SocketAddr> {
         Some((*self.readers_on.first()?, MEETING_PORT).into())
+    }
+
+    /// Where this machine's backend listens. The copies of an exporter must all name the same address.
+    pub fn backend_address(&self) -> SocketAddr {
+        SocketAddr::new(LOOPBACK.ip(), if self.is_spread() { BACKEND_PORT } else { 0 })
     }
 
     /// The addresses of all shards of the bucket, and that of this machine's.
