@@ -196,6 +196,8 @@ was doing other work too. Every answer was right.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
 - [A slow collector](slow-collectors.md): two ways to avoid it hit healthy ones, and were taken back.
 - [The highest rate](highest-rate.md): 2M to 6M on many machines, too few shards, and a loss of power.
+- [Where the time goes in version 16](time-in-version-16.md): at 2M spans/s, before and after the work on growing waits.
+- [Beyond one machine](beyond-one-machine.md): what gives first in version 16, from 3M spans/s up.
 - [The caps](caps.md): every limit between a request and the output, and what happens beyond it.
 - [Incidents as facts](incidents-as-facts.md): why an incident is stored, and what ends it.
 - [Traces that lack spans, and the alerts](provisional-traces.md): why delayed spans fired alerts, and which held traces count.

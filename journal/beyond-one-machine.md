@@ -6,3 +6,26 @@ One machine of 32 cores carries 2M spans/s with its senders and its bucket. Ther
 
 1. With those changes, what gives first in the sale and the incident at 6M spans/s, when each shard calls 36 collectors over a real network? That takes about 200 cores.
 2. With the finished changes, what is the highest rate up to 12M that keeps 10 s, and what does a lost zone cost? That takes up to twice as many.
+
+## The first question
+
+The build was 610bcb1e with prototypes of the file and of cheaper looks, searches and snapshots. The nodes had 9 or 12 shared virtual machines of eight cores, whose traffic goes through tunnels. Their hosts took 1 to 55% of their time.
+So the runs show what gives first, and are no figures for dedicated machines. Each is one run.
+
+| | Sale, 6M | Incident, 3M | Incident, 6M |
+|---|---|---|---|
+| Wait at the backend, s: median, p99, longest. The limit is 6.2 | 30, 45, 47 | 15, 20, 31 | Nothing was output in 210 s |
+| The slowest sender was behind by | 12 s | 5 s | 98 s |
+| Acknowledgement of a large request: median, p99 | 0.40, 2.2 | 0.31, 0.94 | 0.40, 3.3 |
+| Indexing: half of the collectors, 90%, the last | 0.08, 0.10, 0.13 | 0.06, 0.10, 0.12 | 0.10, 0.15, 0.18 |
+| From the reach to the plan, mean | 28 | 4.8 | 21 |
+| Assembling: half of the shards, 90%, the last | 0.82, 1.2, 1.5 | 0.78, 1.3, 1.6 | 9.3, 14, 17 |
+| A step in ms: keys, pulls, hashes, deciding | 382, 162, 57, 25 | 93, 177, 26, 170 | 339, 384, 53, 95, and later 40 s of pulls |
+| % of the nodes' cores: `etg`, stolen, idle | 14 to 20, 1 to 55, 22 to 74 | 12 to 32, 4 to 26, 40 to 73 | 19 to 29, 3 to 49, 18 to 66 |
+
+1. **The settled time stands still while any sender has a queue.** In the sale it did not move for 42 s, although no sender was more than 12 s behind.
+2. **A slow machine's receivers keep their large Collectors.** One of 200,000 spans/s falls behind once an acknowledgement takes 0.41 s, and gathering a batch takes 0.2 s of that.
+3. **Slow collectors flap.** They were taken for cut off 535 times in the large incident. Each time, stand-ins fetched the same blocks, until the links were full.
+4. **A step waits for the slowest collector three times in a row**, on the shard's one thread.
+
+The benchmark had a fault of its own: each machine's exporter named another port, so all but one exited. In the large incident a wrong flag kept them from starting, and `etg cat` got nothing either.
