@@ -137,7 +137,7 @@ plant never-hedge 'a_call_to_a_silent_collector a_collector_is_cut_from an_assem
 plant silent-node-is-no-suspect a_call_to_a_silent_collector \
     'self.suspect(silent.node, "it is silent or stuck")' '()'
 plant working-node-is-silent 'losing_one_broker not_made_twice' \
-    'it.stuck_for <= Some(patience.while_stuck)' 'false'
+    'it.stuck_for.max(it.excluded_for) <= Some(patience.while_stuck)' 'false'
 plant unreachable-node-is-no-suspect refuses_connections \
     'self.suspect(node, reason)' '()'
 plant suspects-never-recover gets_its_work_back \
@@ -176,6 +176,12 @@ plant restart-goes-unnoticed a_restarted_collector \
     '*known == incarnation' 'true'
 plant short-copy-is-not-reported is_taken_back \
     'errors.into_iter().max_by_key(rank)' 'errors.into_iter().max_by_key(|error| rank(error).min(2) + 2 * i32::from(error.is_change()))'
+
+file=rpc/src/dispatch/exclusion.rs
+plant nobody-is-excluded 'a_starved_node a_starved_leader excluded_nodes_do_all' \
+    'absent_max(healths.len())' '0usize'
+plant starvation-is-not-compared when_all_are_starved \
+    'own.saturating_sub(usual)' 'own.max(usual)'
 
 file=rpc/src/dispatch/lost_source.rs
 plant collectors-are-not-compared as_fast_as_dead_ones \

@@ -77,7 +77,13 @@ async fn replay(folder: &Path, (memory_bytes, windows): (u64, u64), pool: &Handl
         let Some(plan) = original.plan(window).await? else { break };
         spans = plan.streams.iter().map(|it| it.totals.spans).sum();
         let calls = (0..plan.shards).map(|shard| {
-            assembler.call(Call::Assemble { window, shard, cut_off: Vec::new(), enclosure: None })
+            assembler.call(Call::Assemble {
+                window,
+                shard,
+                cut_off: Vec::new(),
+                excluded: Vec::new(),
+                enclosure: None,
+            })
         });
         for (shard, answer) in plan.shards().zip(try_join_all(calls).await?) {
             let Answer::Assembled(made, _) = answer else { unreachable!("it has written a part") };

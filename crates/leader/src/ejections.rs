@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use etg_rpc::absent_max;
 use tokio::time::Instant;
 
 const BACKOFF_FACTOR: u32 = 4;
@@ -38,11 +39,6 @@ pub enum Cause {
     Failed,
     /// It was [far slower](super::lag) than the others.
     Slow,
-}
-
-/// How many of so many `members` the others can stand in for.
-fn absent_max(members: usize) -> usize {
-    (members + 1) / 4
 }
 
 impl Ejections {

@@ -9,6 +9,7 @@
 //!   lead it to itself or to a collector, and it would wait for that one for ever.
 //! - Leadership is not handed back, since every change costs traces a second of waiting. An assembler
 //!   that returns finds a healthy leader, and stands by.
+//! - A leader that has [excluded](etg_rpc::Standing) itself steps down, and leads again only if no other is healthy.
 //! - Two leaders that make no plans, as on idle streams, would never notice each other through the
 //!   store. So a leader also probes the others, and yields to one that has got further or comes first.
 //! - A leader that has slept may ask for records or windows that a successor has since deleted. It then
@@ -26,7 +27,7 @@ use etg_assembler::Assembler;
 use etg_core::WindowId;
 use etg_planner::{Cause, Pace, Wait};
 use etg_rpc::protocol::{Health, Node};
-use etg_rpc::{NodeKey, Peers, Readable, Throttle};
+use etg_rpc::{Collectors, NodeKey, Peers, Readable, Throttle};
 use etg_stream::BootTime;
 use futures::future::join_all;
 use tokio::sync::watch;
@@ -154,20 +155,23 @@ impl Coordinator {
     pub async fn run(&self) -> Result<(), Halt> {
         tokio::select! {
             biased;
-            never = self.watch_collectors() => match never {},
+            never = self.with_collectors(|it| async move { it.watch().await }) => match never {},
             never = self.assemblers.watch_suspects() => match never {},
             result = self.lead_when_needed() => result,
         }
     }
 
-    async fn watch_collectors(&self) -> Infallible {
+    /// Runs `work` on the collectors, and starts it again whenever their list is replaced.
+    async fn with_collectors<F: Future<Output = Infallible>>(
+        &self,
+        work: impl Fn(Arc<Collectors>) -> F,
+    ) -> Infallible {
         let mut teams = self.team.subscribe();
         loop {
-            let collectors = self.assembler.collectors();
             tokio::select! {
                 biased;
                 _ = teams.changed() => {}
-                never = collectors.watch() => match never {},
+                never = work(self.assembler.collectors()) => match never {},
             }
         }
     }
@@ -208,7 +212,10 @@ impl Coordinator {
                 continue;
             }
             let (team, rank) = (self.team(), self.rank());
-            let comes_first = |it: &(Member, Health)| team.rank(it.0.node) < rank && is_itself(it);
+            let is_excluded = self.assembler.standing.excluded_for().is_some();
+            let comes_first = |it: &(Member, Health)| {
+                (team.rank(it.0.node) < rank || is_excluded) && is_itself(it)
+            };
             if healthy.iter().any(comes_first) || Instant::now() < grace_until {
                 sleep(TAKEOVER_INTERVAL).await;
                 continue;
@@ -301,6 +308,19 @@ impl Coordinator {
         }
     }
 
+    /// Returns once this leader is excluded, and has told a healthy assembler to take over.
+    async fn await_exclusion(&self) {
+        let standing = &self.assembler.standing;
+        while standing.excluded_for().is_none()
+            || !self.healthy_others().await.iter().any(is_itself)
+        {
+            // A leader without a shard gets no call that would show this.
+            self.assemblers.hear_of(standing.starvation());
+            sleep(TAKEOVER_INTERVAL).await;
+        }
+        self.assemblers.announce_leaving().await;
+    }
+
     /// Returns once a step of this leader is failing, and the store has a plan that it did not make.
     /// It also returns if an operator has accepted a gap since `driver` resumed.
     async fn await_newer_plan(&self, driver: &Driver<'_>) {
@@ -373,6 +393,9 @@ impl Coordinator {
             result = driver.run(self.pace, &self.clocks, &mut known, |failure| self.warn(&failure.reason)) => result,
             () = self.await_rival() => Ok(Outcome::Overtaken),
             () = self.await_newer_plan(&driver) => Ok(Outcome::Overtaken),
+            () = self.await_exclusion() => Ok(Outcome::Overtaken),
+            never = self.assemblers.exclude_starved() => match never {},
+            never = self.with_collectors(|it| async move { it.exclude_starved().await }) => match never {},
             never = self.retainer.run(&self.assembler.store, records_from) => match never {},
             never = WaitLog::default().run(&self.assembler) => match never {},
         };

@@ -42,8 +42,8 @@ const PATIENCE_MAX: Duration = Duration::from_secs(60);
 /// A takeover takes about this long for each row. An assembler that answers probes may be stuck for as long.
 const ROW_TIME: Duration = Duration::from_micros(30);
 
-/// So many numbers fit a request to an assembler.
-const CUT_OFF_NAMED_MAX: usize = 256;
+/// Two lists of so many numbers fit a request to an assembler.
+const AVOIDED_NAMED_MAX: usize = 128;
 
 impl Driver<'_> {
     pub async fn create_plan(&self, plan: Arc<Plan>, entries: Vec<BlockEntry>) -> Performed {
@@ -251,9 +251,11 @@ impl Driver<'_> {
 
     fn call_for(&self, window: WindowId, shard: Shard, enclosure: Option<Enclosure>) -> Call {
         let collectors = self.collectors();
-        let cut_off = collectors.without_source().into_iter().take(CUT_OFF_NAMED_MAX);
-        let cut_off = cut_off.map(|node| collectors.key(node)).collect();
-        Call::Assemble { window, shard: shard.index(), cut_off, enclosure }
+        let [cut_off, excluded] =
+            [collectors.without_source(), collectors.excluded()].map(|nodes| {
+                nodes.into_iter().take(AVOIDED_NAMED_MAX).map(|node| collectors.key(node)).collect()
+            });
+        Call::Assemble { window, shard: shard.index(), cut_off, excluded, enclosure }
     }
 
     /// Asks the `home` of a shard that has a stand-in for its part too, so that it builds its table.

@@ -14,6 +14,7 @@ const TONES = {
   behind: 'warn',
   held_back: 'warn',
   avoided: 'warn',
+  excluded: 'warn',
   cut_off: 'bad',
   leaving: 'warn',
   unreadable: 'bad',

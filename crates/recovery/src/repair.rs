@@ -142,7 +142,7 @@ impl<'a> Repair<'a> {
             });
             let (route, step) = (Route::Index(interval.stream, 0), self.assembler.watchdog.step());
             let answer = collectors.ask(route, &call, &step, drop).await?;
-            let (_, Answer::Indexed(mut outcomes, _)) = answer else { break };
+            let (_, Answer::Indexed(mut outcomes, ..)) = answer else { break };
             let Some(IndexOutcome::Block(indexed, stop)) = outcomes.pop() else { break };
             let from = std::mem::replace(&mut interval.from, indexed.block.end);
             blocks.push(indexed);

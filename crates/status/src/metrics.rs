@@ -106,6 +106,25 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     let started = *STARTED.get_or_init(|| now_millis() as f64 / 1e3 - usage.uptime_seconds);
     scrape.gauge("process_start_time_seconds", "Unix time of the start", started);
 
+    if let Some(standing) = monitor.standing.get() {
+        let (now, reason) = (standing.starvation(), standing.reason().map(|it| it.cause()));
+        let causes = [("stopped", now.stopped_percent), ("queued", now.queued_percent)];
+        let shares =
+            causes.map(|(cause, percent)| (label("cause", cause), f64::from(percent) / 1e2));
+        scrape.gauges(
+            "etg_starved_ratio",
+            "The share of the last second in which the node could not run",
+            shares,
+        );
+        let exclusions =
+            causes.map(|(cause, _)| (label("cause", cause), f64::from(reason == Some(cause))));
+        scrape.gauges(
+            "etg_excluded",
+            "1 while others do its work because it was starved",
+            exclusions,
+        );
+    }
+
     let each = |of: fn(&CallCounts) -> f64| {
         CALL_NAMES.iter().zip(&monitor.calls).map(move |(name, t)| (label("call", name), of(t)))
     };

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use async_trait::async_trait;
 use etg_rpc::protocol::{Answer, Call};
-use etg_rpc::{CallError, Node};
+use etg_rpc::{CallError, Node, Standing};
 use futures::future::BoxFuture;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::registry::Registry;
@@ -43,6 +43,7 @@ pub struct Monitor {
     folder: OnceLock<String>,
     warning: Mutex<Option<String>>,
     pub(crate) watch: OnceLock<Arc<Watch>>,
+    pub(crate) standing: OnceLock<Arc<Standing>>,
     pub(crate) more_metrics: OnceLock<MoreMetrics>,
     pub(crate) reporting: OnceLock<Reporting>,
     pub(crate) health_check_hook: OnceLock<Box<dyn Fn(IpAddr) + Send + Sync>>,
@@ -78,6 +79,7 @@ impl Monitor {
             folder,
             warning: Mutex::default(),
             watch,
+            standing: OnceLock::new(),
             more_metrics: OnceLock::new(),
             reporting: OnceLock::new(),
             health_check_hook: OnceLock::new(),
@@ -109,6 +111,11 @@ impl Monitor {
     /// This assembler's watch.
     pub fn set_watch(&self, watch: Arc<Watch>) {
         _ = self.watch.set(watch);
+    }
+
+    /// This collector's or assembler's starvation and exclusion.
+    pub fn set_standing(&self, standing: Arc<Standing>) {
+        _ = self.standing.set(standing);
     }
 
     /// Has every scrape call `register`, which adds the metrics that only this node's role has.
@@ -196,6 +203,7 @@ impl Monitor {
     fn report(&self, is_brief: bool) -> Answer {
         let report = NodeReport {
             is_leaving: self.is_leaving.load(Relaxed),
+            exclusion: self.standing.get().and_then(|it| Some(it.reason()?.to_string())),
             is_following: self.is_following.load(Relaxed),
             usage: if is_brief { Usage::default() } else { self.usage() },
             folder: self.folder.get().cloned(),
@@ -224,6 +232,7 @@ impl Node for Monitored {
             | Call::Ping(_)
             | Call::SharedPing(_)
             | Call::Expect(_)
+            | Call::Exclude(_)
             | Call::Recall(_) => 5,
         }];
         let started = Instant::now();

@@ -57,6 +57,10 @@ pub fn faults(nodes: &[NodeStatus]) -> Vec<String> {
             });
         }
     }
+    for node in nodes.iter().filter(|node| node.state == NodeState::Excluded) {
+        let (role, reason) = (node.role.name(), node.problem.as_deref().unwrap_or("is starved"));
+        faults.push(format!("Others do the work of {role} {}, as it {reason}.", node.id));
+    }
     let mut leaders = nodes.iter().filter(|node| node.state == NodeState::Planning);
     faults.extend(leaders.next().zip(leaders.next()).map(|(first, second)| {
         let (first, second) = (first.id, second.id);
@@ -116,6 +120,26 @@ mod tests {
         let dead = "Collector 0 is dead, paused or out of reach.".to_owned();
         assert_eq!(judge(Unreachable), (Condition::NoCollector, vec![dead]));
         assert_eq!((judge(Serving).0, judge(Serving).1.len()), (Condition::Backlog, 2));
+    }
+
+    #[test]
+    fn an_excluded_node_is_named_with_the_reason() {
+        let starvation = etg_rpc::Starvation { stopped_percent: 80, ..Default::default() };
+        let (role, state, problem) =
+            (Role::Collector, NodeState::Excluded, Some(starvation.to_string()));
+        let node = NodeStatus {
+            role,
+            id: 3,
+            address: String::new(),
+            state,
+            problem,
+            usage: <_>::default(),
+        };
+        let [fault] = &faults(&[node])[..] else { panic!("it has one fault") };
+        assert!(
+            fault.starts_with("Others do the work of collector 3, as it was stopped for 80%"),
+            "{fault}"
+        );
     }
 
     #[test]

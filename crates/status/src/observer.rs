@@ -525,13 +525,15 @@ fn node(
     let state = match answer {
         Err(_) => NodeState::Unreachable,
         Ok(report) if report.is_leaving => NodeState::Leaving,
+        Ok(report) if report.exclusion.is_some() => NodeState::Excluded,
         Ok(_) if is_avoided => NodeState::Avoided,
         Ok(NodeReport { overview: Some(own), .. }) if own.is_planning => NodeState::Planning,
         Ok(_) if role == Role::Assembler => NodeState::StandingBy,
         Ok(_) => NodeState::Serving,
     };
     let usage = answer.as_ref().map(|report| report.usage).unwrap_or_default();
-    let problem = answer.as_ref().err().cloned();
+    let problem =
+        answer.as_ref().map_or_else(|error| Some(error.clone()), |it| it.exclusion.clone());
     NodeStatus { role, id, address: address.into(), state, problem, usage }
 }
 

@@ -22,6 +22,8 @@ pub const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 #[serde(default)]
 pub struct NodeReport {
     pub is_leaving: bool,
+    /// If the leader has excluded it: why, as the rest of a sentence that begins with "it".
+    pub exclusion: Option<String>,
     /// Whether it is a collector that keeps reading as its streams grow.
     pub is_following: bool,
     pub usage: Usage,

@@ -354,7 +354,7 @@ pub struct NodeStatus {
     pub address: String,
     /// What it is doing.
     pub state: NodeState,
-    /// Why it is unreachable, if it is. Its usage is then all 0.
+    /// Why it is excluded or unreachable, if it is. In the second case, its usage is all 0.
     pub problem: Option<String>,
     /// What it has used.
     #[serde(flatten)]
@@ -407,6 +407,8 @@ pub enum NodeState {
     Serving,
     /// It answers, but the planner has found it slow or silent and asks others first.
     Avoided,
+    /// It gets far less processor time than the others, so they do its work.
+    Excluded,
     /// It answers, but cannot reach the streams although others can.
     CutOff,
     /// It is handing over its work and will exit.

@@ -19,7 +19,7 @@ use crate::node::coordination::Coordination;
 use crate::node::members::{Board, MemberFlags, Membership, Own};
 use crate::node::shard_threads::ShardThreads;
 use crate::node::upgrading::Upgrade;
-use crate::node::{NodeFlags, following, identity, supervised, terminated, topic};
+use crate::node::{NodeFlags, following, identity, starvation, supervised, terminated, topic};
 
 const PROOF_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -100,6 +100,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     };
     let watch = Arc::new(Watch::new(assembler.clone(), store.clone(), manifest.clone()));
     monitor.set_watch(watch.clone());
+    starvation::measure(&assembler.standing)?;
+    monitor.set_standing(assembler.standing.clone());
     let timed = assembler.clone();
     monitor.set_more_metrics(move |registry| timed.stages.register(registry));
     let coordination =

@@ -19,7 +19,7 @@ use crate::flags::{EndFlags, Source, StreamsFlags};
 use crate::node::following::{OnUnresponsive, Run};
 use crate::node::members::REFRESH_INTERVAL;
 use crate::node::place::Place;
-use crate::node::{NodeFlags, boot_time, supervised, terminated};
+use crate::node::{NodeFlags, boot_time, starvation, supervised, terminated};
 use crate::report_calls;
 
 /// A collector gets a thread for each so many bytes of its budget. One thread can serve all the traffic that this much memory caches.
@@ -92,6 +92,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         _ => collector,
     };
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
+    starvation::measure(&collector.standing)?;
+    monitor.set_standing(collector.standing.clone());
     let presence = args.node.presence(&store, NodeRole::Collector);
     let hand_over = async {
         terminated.await;

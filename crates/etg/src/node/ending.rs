@@ -78,7 +78,7 @@ impl Node for Watched {
         suspension::restart_if_suspended();
         let answer = answer?;
         // A node exits if the store lacks such a plan, so only a call that made sense is believed.
-        if let (Some(planned), Answer::Indexed(outcomes, _)) = (planned, &answer)
+        if let (Some(planned), Answer::Indexed(outcomes, ..)) = (planned, &answer)
             && outcomes.iter().any(|it| matches!(it, IndexOutcome::Block(..)))
         {
             self.store.note_plan(WindowId(planned));

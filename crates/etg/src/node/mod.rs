@@ -11,6 +11,7 @@ pub mod members;
 pub mod metrics;
 pub mod place;
 pub mod shard_threads;
+pub mod starvation;
 pub mod supervised;
 pub mod suspension;
 pub mod topic;

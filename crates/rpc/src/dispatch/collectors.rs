@@ -100,6 +100,14 @@ impl Collectors {
         }
     }
 
+    /// Excludes those that are far more starved than the others. One with its own copy of some files may be the only one to have them.
+    pub async fn exclude_starved(&self) -> Infallible {
+        match self.peers.share_their_streams {
+            true => self.peers.exclude_starved().await,
+            false => std::future::pending().await,
+        }
+    }
+
     /// Those that are cut off from the streams, which others reach.
     pub fn without_source(&self) -> Vec<usize> {
         (0..self.peers.count()).filter(|&node| self.peers.has_lost_source(node)).collect()
@@ -111,6 +119,18 @@ impl Collectors {
         for &node in nodes.filter(|&&it| !self.peers.has_lost_source(it)) {
             lost_source::give_up_on(&self.peers, node);
             self.peers.found_slow.notify_one();
+        }
+    }
+
+    /// Those that have said that they are excluded.
+    pub fn excluded(&self) -> Vec<usize> {
+        (0..self.peers.count()).filter(|&node| self.peers.is_excluded(node)).collect()
+    }
+
+    /// Takes another assembler's word that those with these `keys` are excluded, until they say otherwise.
+    pub fn avoid_excluded(&self, keys: &[NodeKey]) {
+        for &node in keys.iter().filter_map(|key| self.places.get(key)) {
+            self.peers.suspect(node, "it is starved");
         }
     }
 

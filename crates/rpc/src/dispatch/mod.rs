@@ -5,10 +5,12 @@
 
 mod collectors;
 mod copies;
+mod exclusion;
 mod lost_source;
 mod peers;
 mod placement;
 
 pub use self::collectors::{Collectors, Route};
+pub use self::exclusion::absent_max;
 pub use self::peers::{CallStatus, Patience, Peers, Witnesses};
 pub use self::placement::{NodeKey, Placement, Readable, rendezvous_weight};

@@ -11,6 +11,8 @@
 //!   is hedged after a longer time, or at once if [`super::lost_source`] finds that this collector alone
 //!   has lost its source.
 //!
+//! A node that is [excluded](crate::Standing) counts as stuck, and is a suspect from the first probe that shows it.
+//!
 //! Hedging a part doubles all its work, and the part of a backlog may take minutes, during which a busy
 //! machine is bound to be silent now and then. So the longer an assembler has worked on a part, the
 //! longer it may be silent, and a hedge is withdrawn if the first assembler recovers.
@@ -33,6 +35,7 @@ use tracing::{info, warn};
 
 use crate::protocol::{Answer, Call, CallError, CopyId, Health, Node};
 use crate::slowest::Slowest;
+use crate::standing::{STARVED_PERCENT, Starvation};
 use crate::throttle::Throttle;
 use crate::watchdog::Watchdog;
 
@@ -69,7 +72,7 @@ const PROBE: Call = Call::Probe { is_leaving: false };
 
 /// The nodes of one role, as one caller sees them.
 pub struct Peers {
-    role: &'static str,
+    pub(super) role: &'static str,
     nodes: Mutex<Vec<Arc<dyn Node>>>,
     silence_min: Duration,
     /// All read the same streams, and no copies of their own, of which one may be ahead of the others.
@@ -88,6 +91,8 @@ pub struct Peers {
     pub(super) found_slow: Notify,
     /// Notified when one is found to have lost its source, so that its calls are hedged at once.
     pub(super) found_cut_off: Notify,
+    /// Notified when one says that it is starved or excluded.
+    pub(super) found_starved: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -219,6 +224,7 @@ impl Peers {
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
             found_cut_off: Notify::new(),
+            found_starved: Notify::new(),
             states: Mutex::new(vec![NodeState::new(); nodes.len()]),
             nodes: Mutex::new(nodes),
         }
@@ -263,7 +269,7 @@ impl Peers {
     }
 
     /// The numbers of the nodes that have not left.
-    fn members(&self) -> Vec<usize> {
+    pub(super) fn members(&self) -> Vec<usize> {
         let states = self.states.lock().unwrap();
         (0..states.len()).filter(|&node| states[node].left_at.is_none()).collect()
     }
@@ -464,7 +470,8 @@ impl Peers {
             // Many silent nodes in a row suggest that it is the caller that is cut off.
             let backoff = self.silence() * ((1 << (attempts.len() / 4).min(8)) - 1);
             // Once a stand-in has made one part, the calls for all others must follow.
-            let is_replaced = is_part(call) && attempts.len() == 1 && self.is_suspect(newest.node);
+            let is_replaced = attempts.len() == 1
+                && (is_part(call) && self.is_suspect(newest.node) || self.is_excluded(newest.node));
             return newest.started.elapsed() >= backoff && (is_replaced || self.hedges.allows());
         }
         !is_part(call)
@@ -487,11 +494,14 @@ impl Peers {
             if !is_due {
                 _ = timeout(self.silence() / 3, self.found_cut_off.notified()).await;
             }
-            let health = match self.recent_health(node).filter(|_| shares_probes) {
-                None => self.probe_within(node, self.probe_limit()).await,
-                recent => recent,
-            };
-            let is_working = health.is_some_and(|it| it.stuck_for <= Some(patience.while_stuck));
+            // An assembler that is behind has dozens of calls waiting.
+            let health =
+                match self.health_within(node, self.silence() / 6).filter(|_| shares_probes) {
+                    None => self.probe_within(node, self.probe_limit()).await,
+                    recent => recent,
+                };
+            let is_working = health
+                .is_some_and(|it| it.stuck_for.max(it.excluded_for) <= Some(patience.while_stuck));
             Some((if is_working { Update::Working } else { Update::Silent }, false))
         });
         let result = self.call(node, call).map(Update::Done).into_stream();
@@ -508,10 +518,22 @@ impl Peers {
         updates.boxed()
     }
 
-    /// What `node` has just answered to another call's probe. An assembler that is behind has dozens of calls waiting.
-    fn recent_health(&self, node: usize) -> Option<Health> {
+    /// What `node` has answered to its last probe, if that was less than `age` ago.
+    pub(super) fn health_within(&self, node: usize, age: Duration) -> Option<Health> {
         let (at, health) = self.states.lock().unwrap()[node].probed?;
-        (at.elapsed() < self.silence() / 6).then_some(health)
+        (at.elapsed() < age).then_some(health)
+    }
+
+    /// Whether `node` has said that it is excluded, when it last answered a probe.
+    pub(super) fn is_excluded(&self, node: usize) -> bool {
+        self.health_within(node, Duration::MAX).is_some_and(|it| it.excluded_for.is_some())
+    }
+
+    /// Takes in what some node has said of its `starvation`.
+    pub fn hear_of(&self, starvation: Starvation) {
+        if starvation.percent() >= STARVED_PERCENT {
+            self.found_starved.notify_one();
+        }
     }
 
     /// The node's health, unless it is silent.
@@ -533,11 +555,16 @@ impl Peers {
         self.states.lock().unwrap()[node].copy = Some(health.copy);
         health.stuck_for.take_if(|it| *it <= self.watchdog.stalled_lately() * STUCK_FACTOR);
         self.states.lock().unwrap()[node].probed = Some((Instant::now(), health));
+        self.hear_of(health.starvation);
+        if health.excluded_for.is_some() {
+            self.suspect(node, "it is starved");
+            self.found_starved.notify_one();
+        }
         Some(health)
     }
 
     /// Ends a line of the log about `node`. Where nodes come and go, no other process knows it by that number.
-    fn place_of(&self, node: usize) -> String {
+    pub(super) fn place_of(&self, node: usize) -> String {
         self.nodes.lock().unwrap()[node].address().map_or_else(String::new, |it| format!(" ({it})"))
     }
 
@@ -881,8 +908,13 @@ mod tests {
         });
         let nodes = workers.iter().map(|it| it.clone() as Arc<dyn Node>).collect();
         let peers = Peers::new("assembler", nodes, Duration::from_millis(300));
-        let call =
-            Call::Assemble { window: WindowId(0), shard: 0, cut_off: Vec::new(), enclosure: None };
+        let call = Call::Assemble {
+            window: WindowId(0),
+            shard: 0,
+            cut_off: Vec::new(),
+            excluded: Vec::new(),
+            enclosure: None,
+        };
         let (node, _) = peers.ask(0..2, &call, |_| {}).await.unwrap();
         (node, workers[1].worked_millis.load(Relaxed))
     }

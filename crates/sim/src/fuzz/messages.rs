@@ -41,13 +41,17 @@ pub fn requests(input: &[u8]) {
 /// A collector's estimate of its capacity rightly depends on what it was asked before, and its clock runs on.
 fn without_estimates(answer: Answer) -> Answer {
     match answer {
-        Answer::Indexed(mut outcomes, _) => {
+        Answer::Indexed(mut outcomes, _, starvation) => {
             for outcome in &mut outcomes {
                 if let IndexOutcome::Block(indexed, _) = outcome {
                     indexed.indexed_at_millis = 0;
                 }
             }
-            Answer::Indexed(outcomes, Capacity { searchable_spans: 0, pullable_spans: 0 })
+            Answer::Indexed(
+                outcomes,
+                Capacity { searchable_spans: 0, pullable_spans: 0 },
+                starvation,
+            )
         }
         other => other,
     }
@@ -60,6 +64,7 @@ fn draw_call(input: &mut Unstructured) -> Option<Call> {
             window: Default::default(),
             shard: 0,
             cut_off: Vec::new(),
+            excluded: Vec::new(),
             enclosure: None,
         },
         _ => GENUINE.calls[choose(input, GENUINE.calls.len())].clone(),

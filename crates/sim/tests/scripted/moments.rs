@@ -60,7 +60,9 @@ fn some_lost_a_race(records: &[Record], suffix: &str) -> bool {
 #[test]
 fn collector_dies_after_reporting_an_id() {
     with_and_without_restart(|moment| match moment.step {
-        Step::Hears(collector, Answer::Indexed(outcomes, _)) if outcomes.iter().any(has_errors) => {
+        Step::Hears(collector, Answer::Indexed(outcomes, ..))
+            if outcomes.iter().any(has_errors) =>
+        {
             Some(Fault::Crash(collector))
         }
         _ => None,

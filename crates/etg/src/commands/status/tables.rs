@@ -277,11 +277,13 @@ fn node_row(node: &NodeStatus) -> (Vec<String>, Tone) {
         NodeState::StandingBy => ("standing by", Tone::Plain),
         NodeState::Serving => ("serving", Tone::Plain),
         NodeState::Avoided => ("avoided", Tone::Warning),
+        NodeState::Excluded => ("excluded", Tone::Warning),
         NodeState::CutOff => ("cut off from its source", Tone::Bad),
         NodeState::Leaving => ("leaving", Tone::Warning),
         NodeState::Unreachable => ("unreachable", Tone::Bad),
     };
-    let known = |figure: String| if node.problem.is_some() { String::new() } else { figure };
+    let known =
+        |figure: String| if node.state == NodeState::Unreachable { String::new() } else { figure };
     let percent =
         node.usage.memory_bytes.saturating_mul(100) / node.usage.memory_budget_bytes.max(1);
     let cells = vec![
