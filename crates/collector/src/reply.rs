@@ -169,7 +169,7 @@ impl<'a> Reply<'a> {
                         break;
                     }
                     let rest = &all[all.partition_point(|it| *it < found[0])..];
-                    let wanted = WantedSpans { found: rest, is_sample: self.pull.is_sample };
+                    let wanted = WantedSpans { found: rest, purpose: self.pull.purpose };
                     let (records, is_fetched) =
                         reader.open_records(cached, to_open, wanted, later).await?;
                     (to_open, has_fetched) = (&to_open[records.len()..], has_fetched | is_fetched);

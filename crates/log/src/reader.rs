@@ -24,7 +24,8 @@ use etg_stream::{Cursor, Interval, Offset};
 use futures::future::try_join_all;
 
 use crate::cache::{
-    Extent, FETCH_BYTES_MAX, SEGMENTS_AT_ONCE, SegmentCache, SegmentId, first_piece, unavailable,
+    Extent, FETCH_BYTES_MAX, FOR_INDEXES, SEGMENTS_AT_ONCE, SegmentCache, SegmentId, UNFORESEEN,
+    first_piece, unavailable,
 };
 use crate::floors::Floors;
 use crate::segment::{self, Entry, Header};
@@ -209,7 +210,8 @@ impl<'a> SlotReader<'a> {
         let later = later.skip(1).map(|(segment, entry)| (segment, want.of(entry)));
         let later = later.filter(|(segment, range)| self.held(*segment, range).is_none());
         let wanted = std::iter::once((segment, range.clone())).chain(later);
-        self.fetched = cache.extents(wanted, self.ahead_bytes_max.min(FETCH_BYTES_MAX));
+        let label = if want == Want::Indexes { FOR_INDEXES } else { UNFORESEEN };
+        self.fetched = cache.extents(wanted, self.ahead_bytes_max.min(FETCH_BYTES_MAX), label);
         try_join_all(self.fetched.iter().map(|extent| cache.load(extent))).await?;
         cache.read(&self.fetched[0], &range).await
     }

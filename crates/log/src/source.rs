@@ -8,11 +8,12 @@ use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use etg_core::ReceiverReport;
-use etg_source::{Ending, Ends, Reader, Readers, Source, SourceError, Upcoming};
+use etg_source::{Ending, Ends, Purpose, Reader, Readers, Source, SourceError, Upcoming};
 use etg_store::StoreError;
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::future::{OptionFuture, join_all, try_join_all};
 use futures::{StreamExt, stream};
+use prometheus_client::registry::Registry;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep_until};
 
@@ -259,9 +260,20 @@ impl Source for LogSource {
         self.cache.prefetch_indexes(intervals).await
     }
 
-    async fn prefetch_records(&self, next: &[(StreamId, Cursor)], later: Upcoming<'_>) {
-        self.cache.prefetch_records(next, later).await;
-        self.cache.read_ahead(next);
+    async fn prefetch_records(
+        &self,
+        next: &[(StreamId, Cursor)],
+        later: Upcoming<'_>,
+        purpose: Purpose,
+    ) {
+        self.cache.prefetch_records(next, later, purpose).await;
+        if purpose == Purpose::Owned {
+            self.cache.read_ahead(next);
+        }
+    }
+
+    fn register_metrics(&self, registry: &mut Registry) {
+        self.cache.register_metrics(registry);
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {

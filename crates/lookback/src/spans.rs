@@ -1,7 +1,7 @@
 //! Reads some spans of one block.
 
 use etg_index::{Entry, EntryKind, PendingFrame};
-use etg_source::{BlockReader, CachedBlock, Change, SourceError, WantedSpans};
+use etg_source::{BlockReader, CachedBlock, Change, Purpose, SourceError, WantedSpans};
 use etg_span::Format;
 
 /// A span that was read from a block.
@@ -48,10 +48,12 @@ pub(crate) async fn for_each_span(
         }
         return Ok(());
     }
-    let mut done = 0;
+    // Whoever reads every record of a block goes on with the next.
+    let is_all = lines.len() as u64 == block.block.counts.positions;
+    let (mut done, purpose) = (0, if is_all { Purpose::Owned } else { Purpose::Look });
     while done < lines.len() {
         let rest = &found[found.partition_point(|it| *it < by_line[done][0])..];
-        let wanted = WantedSpans { found: rest, is_sample: true };
+        let wanted = WantedSpans { found: rest, purpose };
         let (records, _) =
             reader.open_records(block, &lines[done..], wanted, &mut std::iter::empty()).await?;
         for record in records {

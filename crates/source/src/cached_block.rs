@@ -38,9 +38,6 @@ pub struct CachedBlock {
     /// Held while its lines are fetched or its records are opened, so that pulls which want the same ones wait for one reading.
     #[serde(skip)]
     pub(crate) opening: tokio::sync::Mutex<()>,
-    /// Set by [`BlockReader::open_expected`](crate::BlockReader::open_expected).
-    #[serde(skip)]
-    pub(crate) expected_opened: tokio::sync::OnceCell<()>,
 }
 
 /// Some whole lines or records of a block: the unit that is cached, and fetched again.
@@ -88,7 +85,6 @@ impl CachedBlock {
             long_record: None,
             may_have_filled_tear: false,
             opening: Default::default(),
-            expected_opened: Default::default(),
         }
     }
 

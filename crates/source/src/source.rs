@@ -17,9 +17,11 @@ use etg_span::Rules;
 use etg_stream::{Cursor, Interval, Offset, StreamEnd, StreamId};
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{PackedMap, Query};
+use crate::purpose::Purpose;
 use crate::stream_file::StreamFile;
 
 /// A set of append-only streams that can be read again.
@@ -83,8 +85,17 @@ pub trait Source: Send + Sync {
     }
 
     /// The records at the `next` cursors are about to be read, and probably the `later` ones. If any of the
-    /// former must be fetched, this fetches at once as many of them all as the source can keep.
-    async fn prefetch_records(&self, _next: &[(StreamId, Cursor)], _later: Upcoming<'_>) {}
+    /// former must be fetched, this fetches at once as many of them all as the source can keep, and as much around them as suits their purpose.
+    async fn prefetch_records(
+        &self,
+        _next: &[(StreamId, Cursor)],
+        _later: Upcoming<'_>,
+        _: Purpose,
+    ) {
+    }
+
+    /// Adds what it counts of its fetches to the registry of one scrape.
+    fn register_metrics(&self, _registry: &mut Registry) {}
 
     /// Fails with [`Change::Torn`] if the lengths of the protobuf records from `from` up to `until` lead astray. They
     /// cannot in a source whose records have boundaries of their own.

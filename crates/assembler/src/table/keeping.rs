@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{ControlFlow, Range};
 
 use etg_core::{Plan, WindowId};
-use etg_rpc::protocol::CallError;
+use etg_rpc::protocol::{CallError, Purpose};
 use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
 use etg_stream::LogicalTime;
@@ -72,7 +72,7 @@ impl<'a> Table<'a> {
                     self.renew_requested(plan, (key, id), (past, whereabouts), &mut wanted)?;
                 records.extend(record.map(|it| (id, kind, key, it)));
             }
-            self.pull(wanted).await?;
+            self.pull(wanted.for_purpose(Purpose::Search)).await?;
             // The digest of the part covers the records, so their order must not depend on the memory.
             records.sort_by_key(|it| it.0);
             let mut additions = BTreeMap::<_, Additions>::new();

@@ -94,6 +94,8 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     starvation::measure(&collector.standing)?;
     monitor.set_standing(collector.standing.clone());
+    let measured = collector.clone();
+    monitor.set_more_metrics(move |registry| measured.register_metrics(registry));
     let presence = args.node.presence(&store, NodeRole::Collector);
     let hand_over = async {
         terminated.await;

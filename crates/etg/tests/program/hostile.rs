@@ -307,7 +307,7 @@ fn the_message_that_grows_most_when_it_is_decoded() {
     let slice = Slice { block, lines, listed_in: WindowId(0) };
     let slices = vec![slice.clone(); 1_026_000 / encode(&slice).len()];
     let body = framed(&encode(&Call::Pull(Pull {
-        is_sample: false,
+        purpose: Default::default(),
         slices,
         skip_bytes: 0,
         filter,

@@ -69,11 +69,17 @@ fn prometheus_scrapes_a_cluster_fills_the_dashboard_and_alerts_on_a_silent_strea
         }
     }
     let (_, page) = http_get(&world.assemblers()[0].metrics, "/metrics").unwrap();
-    let page = page + &receiver.metrics();
+    let (_, of_collector) = http_get(&world.collectors()[0].metrics, "/metrics").unwrap();
+    let page = page + &of_collector + &receiver.metrics();
     let samples: String =
         page.split_inclusive('\n').filter(|line| !line.starts_with('#')).collect();
-    // A topic has this one in place of its twin in bytes.
-    let served = &metric_names(&samples) | &["etg_stream_unread_offsets"].into();
+    // A topic has the first in place of its twin in bytes, and only a log of requests has the others.
+    let of_other_streams = [
+        "etg_stream_unread_offsets",
+        "etg_collector_fetches_total",
+        "etg_collector_fetched_bytes_total",
+    ];
+    let served = &metric_names(&samples) | &of_other_streams.into();
     assert_eq!(metric_names(&guide), served);
     let used = &(&metric_names(&rules) | &metric_names(&dashboard)) | &metric_names(&runbook);
     assert!(used.is_subset(&served), "{:?} are not served", &used - &served);

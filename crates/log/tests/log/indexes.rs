@@ -8,7 +8,7 @@ use etg_core::{Block, IndexRequest};
 use etg_index::RecordIndex;
 use etg_log::{Compression, Log, Request, encode_index};
 use etg_source::{
-    BlockReader, Change, Ending, NewBlock, ReaderLimits, Source, SourceError, WantedSpans,
+    BlockReader, Change, Ending, NewBlock, Purpose, ReaderLimits, Source, SourceError, WantedSpans,
 };
 use etg_span::{Format, Rules, Secret, TraceKey};
 use etg_stream::{Cursor, Interval, StreamEnd, StreamId};
@@ -152,9 +152,11 @@ async fn a_block_that_was_opened_for_all_shards_is_read_for_none_of_them() {
     let later = &mut std::iter::empty();
     assert_eq!(round_trips(reader.open_expected(&block, later)).await, (true, 1));
     assert!(!reader.open_expected(&block, later).await);
+    let read_again = reader.index_again(block.block).await.unwrap();
+    assert!(!reader.open_expected(&read_again, later).await, "its new index has it opened again");
     for line in lines {
         let found = &[(line, block.index.entries_in(&(line..line + 1)).start)];
-        let wanted = WantedSpans { found, is_sample: false };
+        let wanted = WantedSpans { found, purpose: Purpose::Owned };
         assert!(!reader.open_records(&block, &[line], wanted, later).await.unwrap().1);
     }
 }
@@ -173,15 +175,15 @@ async fn a_shard_that_is_far_behind_has_nothing_decompressed_again_whatever_is_s
     let lines = 0..block.block.counts.positions as u32;
     assert_eq!(lines.len(), 60);
     reader.expect(&Vec::from_iter(block.index.fingerprints(&lines).step_by(10)));
-    let is_read = async |line: u32, span: usize, is_sample| {
-        let wanted = WantedSpans { found: &[(line, line as usize * SPANS + span)], is_sample };
+    let is_read = async |line: u32, span: usize, purpose| {
+        let wanted = WantedSpans { found: &[(line, line as usize * SPANS + span)], purpose };
         reader.open_records(&block, &[line], wanted, &mut std::iter::empty()).await.unwrap().1
     };
     for line in lines.clone() {
-        assert!(is_read(line, 0, false).await && is_read(line, 1, true).await);
+        assert!(is_read(line, 0, Purpose::Owned).await && is_read(line, 1, Purpose::Sample).await);
     }
     for line in lines {
-        assert!(!is_read(line, 10, false).await, "record {line} was read again");
+        assert!(!is_read(line, 10, Purpose::Owned).await, "record {line} was read again");
     }
 }
 
@@ -248,18 +250,18 @@ async fn a_stand_in_does_not_take_a_block_for_changed_by_a_deleted_segment_that_
 async fn a_thin_sample_finds_its_spans_in_the_records_that_were_opened_for_failed_traces() {
     let (reader, _) = slow_reader_with(8 << 20).await;
     let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
-    let is_read = async |line: u32, number: usize, is_sample| {
-        let wanted = WantedSpans { found: &[(line, number)], is_sample };
+    let is_read = async |line: u32, number: usize, purpose| {
+        let wanted = WantedSpans { found: &[(line, number)], purpose };
         reader.open_records(&block, &[line], wanted, &mut std::iter::empty()).await.unwrap().1
     };
     let mut sampled = 0;
     for line in 0..block.block.counts.positions as u32 {
         let entries = block.index.entries_in(&(line..line + 1));
         reader.expect(&block.index.fingerprints_of(line)[..1]);
-        assert!(is_read(line, entries.start, false).await);
+        assert!(is_read(line, entries.start, Purpose::Owned).await);
         let zeros = |number: usize| block.index.key(number).0.trailing_zeros();
         for number in entries.filter(|&it| zeros(it) >= TraceKey::THIN_SAMPLE_ZEROS) {
-            assert!(!is_read(line, number, true).await, "record {line} was read again");
+            assert!(!is_read(line, number, Purpose::Sample).await, "record {line} was read again");
             sampled += 1;
         }
     }
@@ -320,9 +322,11 @@ async fn a_collector_of_512_mb_has_the_cache_for_fetching_a_recent_segment_in_on
     check_requests_for_bodies(100_000_000).await;
 }
 
-/// Each segment has five requests of 700 kB, and each request is pulled by another shard.
-async fn check_requests_for_bodies(cache_bytes: usize) {
-    const BODY_BYTES: u32 = 700_000;
+const BODY_BYTES: u32 = 700_000;
+
+/// A source that has indexed 120 segments of five requests, and what it has asked of the bucket since. The first and the last
+/// segment have requests of [`BODY_BYTES`].
+async fn source_with_large_bodies(cache_bytes: usize) -> (impl Source, Arc<Mutex<Vec<Verb>>>) {
     let (log, objects) = in_memory().await;
     let writer = appender(&log, 0, u64::MAX);
     for segment in 0..120 {
@@ -336,17 +340,64 @@ async fn check_requests_for_bodies(cache_bytes: usize) {
     source.make_own_cache(cache_bytes);
     let all = Interval { stream: StreamId(0), from: Cursor::at(0), until: StreamEnd::at(120) };
     source.prefetch_indexes(&[all]).await;
-    let pull = async |segment, request: u32| {
-        let at = Cursor { skip_bytes: request * (BODY_BYTES + 4), ..Cursor::at(segment) };
-        source.prefetch_records(&[(StreamId(0), at)], &mut std::iter::empty()).await;
-    };
     requests.lock().unwrap().clear();
+    (source, requests)
+}
+
+async fn fetch_body(source: &impl Source, (segment, request): (u64, u32), purpose: Purpose) {
+    let at = Cursor { skip_bytes: request * (BODY_BYTES + 4), ..Cursor::at(segment) };
+    source.prefetch_records(&[(StreamId(0), at)], &mut std::iter::empty(), purpose).await;
+}
+
+/// Each request is pulled by another shard.
+async fn check_requests_for_bodies(cache_bytes: usize) {
+    let (source, requests) = source_with_large_bodies(cache_bytes).await;
+    let pull = |segment, request| fetch_body(&source, (segment, request), Purpose::Owned);
     for request in 0..5 {
         pull(119, request).await;
     }
     pull(0, 2).await;
     let bytes = [5, 1].map(|count| Verb::Get { bytes: count * u64::from(BODY_BYTES) });
     assert_eq!(*requests.lock().unwrap(), bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pull_that_no_other_shard_makes_fetches_only_its_own_request_of_a_recent_segment() {
+    for purpose in [Purpose::Search, Purpose::Ahead, Purpose::Sample, Purpose::Look] {
+        let (source, requests) = source_with_large_bodies(128 << 20).await;
+        fetch_body(&source, (119, 1), purpose).await;
+        assert_eq!(*requests.lock().unwrap(), [Verb::Get { bytes: BODY_BYTES.into() }]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_pull_of_owned_blocks_reads_ahead() {
+    for purpose in [Purpose::Owned, Purpose::Turn, Purpose::Search, Purpose::Look] {
+        let (reader, fetched_bytes) = slow_reader_with(8 << 20).await;
+        let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
+        let lines = Vec::from_iter(0..REQUESTS_PER_SEGMENT);
+        let wanted = WantedSpans { found: &[], purpose };
+        reader.open_records(&block, &lines, wanted, &mut std::iter::empty()).await.unwrap();
+        tokio::time::sleep(10 * ROUND_TRIP).await;
+        let has_read_ahead = *fetched_bytes.lock().unwrap() > block.block.counts.stored_bytes / 4;
+        assert_eq!(has_read_ahead, purpose == Purpose::Owned, "{purpose:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn records_that_are_open_are_not_fetched_ahead_again() {
+    let (reader, fetched_bytes) = slow_reader_with(16 << 20).await;
+    let block = index(&reader, SEGMENTS, &Rules::new(&[])).await.unwrap().cached;
+    let lines = Vec::from_iter(0..block.block.counts.positions as u32);
+    let (wanted, later) =
+        (WantedSpans { found: &[], purpose: Purpose::Search }, &mut std::iter::empty());
+    for line in lines.chunks(1).skip(1) {
+        reader.open_records(&block, line, wanted, later).await.unwrap();
+    }
+    assert!(reader.source().forget(&block.block.interval()));
+    *fetched_bytes.lock().unwrap() = 0;
+    reader.open_records(&block, &lines, wanted, later).await.unwrap();
+    assert!(*fetched_bytes.lock().unwrap() < block.block.counts.stored_bytes / 10);
 }
 
 /// How long a collector lets a call take.

@@ -178,6 +178,7 @@ mod tests {
 
     use super::*;
     use crate::grpc::server::serve;
+    use crate::protocol::Purpose;
 
     struct WaitsForItsSource;
 
@@ -218,7 +219,7 @@ mod tests {
     }
 
     /// Makes 20 pulls, of which so many reach the node, and then `call`. Returns whether that was answered before any pull ran out of time.
-    async fn overtakes_pulls(call: Call, is_sample: bool, under_way: usize) -> bool {
+    async fn overtakes_pulls(call: Call, purpose: Purpose, under_way: usize) -> bool {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let credentials = Credentials { store_id: 1, tls: None, zone: None };
         let (address, limits) = (listener.local_addr().unwrap().to_string(), CallLimits::COLLECTOR);
@@ -227,8 +228,7 @@ mod tests {
             Arc::new(IsBusyWithPulls::default()),
         );
         let (slices, skip_bytes, filter, bytes_max, shard) = Default::default();
-        let pull =
-            crate::protocol::Pull { slices, skip_bytes, filter, bytes_max, shard, is_sample };
+        let pull = crate::protocol::Pull { slices, skip_bytes, filter, bytes_max, shard, purpose };
         let pulls = (0..20).map(|_| remote.call(Call::Pull(pull.clone())));
         let call = async {
             while node.0.load(SeqCst) < under_way {
@@ -246,7 +246,7 @@ mod tests {
     #[tokio::test]
     async fn a_cut_does_not_wait_behind_pulls() {
         let under_way = CallLimits::COLLECTOR.calls_per_caller;
-        assert!(overtakes_pulls(Call::Ends(Vec::new()), false, under_way).await);
+        assert!(overtakes_pulls(Call::Ends(Vec::new()), Purpose::Owned, under_way).await);
     }
 
     #[tokio::test]
@@ -254,7 +254,7 @@ mod tests {
         let (blocks, first, bytes_max) = Default::default();
         let shard = etg_index::ShardOf { index: 0, count: 1 };
         let keys = crate::protocol::ListKeys { blocks, first, shard, bytes_max };
-        assert!(overtakes_pulls(Call::ListKeys(keys), true, 1).await);
+        assert!(overtakes_pulls(Call::ListKeys(keys), Purpose::Sample, 1).await);
     }
 
     /// Blocks its whole thread in a call for the ends, from the first meeting at the barrier until the second.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use etg_log::LogSource;
-use etg_source::{Ending, Ends, Readers, Source, SourceError, Upcoming};
+use etg_source::{Ending, Ends, Purpose, Readers, Source, SourceError, Upcoming};
 use etg_stream::{Cursor, Interval, StreamId};
 use futures::StreamExt;
 use object_store::ObjectStore;
@@ -56,8 +56,13 @@ impl Source for EndingSource {
         self.source.prefetch_indexes(intervals).await
     }
 
-    async fn prefetch_records(&self, next: &[(StreamId, Cursor)], later: Upcoming<'_>) {
-        self.source.prefetch_records(next, later).await;
+    async fn prefetch_records(
+        &self,
+        next: &[(StreamId, Cursor)],
+        later: Upcoming<'_>,
+        purpose: Purpose,
+    ) {
+        self.source.prefetch_records(next, later, purpose).await;
     }
 
     async fn ends(&self, streams: &[StreamId]) -> Result<Ends, SourceError> {
