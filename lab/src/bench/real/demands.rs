@@ -40,6 +40,8 @@ pub struct Target {
     /// Receivers, collectors and assemblers, unless they follow the rate.
     pub nodes: Option<[u32; 3]>,
     pub dollars_max: Option<Dollars>,
+    /// How often the collectors may fetch the log, and inflate its spans, in a run without a fault.
+    pub rereads_max: Option<f64>,
     pub recovery: Recovery,
 }
 

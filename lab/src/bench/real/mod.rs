@@ -35,6 +35,7 @@ mod outputs;
 mod page;
 mod reader;
 mod record;
+mod rereading;
 mod run;
 mod scenarios;
 mod sender;

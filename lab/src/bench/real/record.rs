@@ -12,6 +12,7 @@ use super::fault::Blow;
 use super::histograms::Histograms;
 use super::ledger::Expected;
 use super::outputs::Arrived;
+use super::rereading::ReadCounts;
 use super::usage::Usage;
 use crate::bench::bucket::Troubles;
 
@@ -31,6 +32,7 @@ pub struct Record {
     pub metered: Option<Metered>,
     pub bucket: Option<Troubles>,
     pub histograms: Histograms,
+    pub read_counts: ReadCounts,
     /// One for each machine.
     pub efforts: Vec<Effort>,
 }
@@ -53,6 +55,7 @@ impl Record {
         self.metered.iter_mut().zip(other.metered).for_each(|(sum, it)| sum.add(it));
         self.bucket.iter_mut().zip(other.bucket).for_each(|(sum, it)| sum.add(it));
         self.histograms.merge(other.histograms);
+        self.read_counts.merge(other.read_counts);
         self.efforts.extend(other.efforts);
         self
     }

@@ -16,6 +16,7 @@ use super::flags::Flags;
 use super::histograms;
 use super::outputs::Delivery;
 use super::record::Record;
+use super::rereading::Times;
 use super::usage::{Sample, Usage, is_of_cluster};
 use crate::bench::bucket::{Choice, Latency, Troubles};
 use crate::bench::setup::Setup;
@@ -36,6 +37,8 @@ pub struct Summary {
     pub arrivals: Vec<Arrivals>,
     pub caught_up_spans_per_second: Option<f64>,
     pub fetched_times: Option<f64>,
+    pub log_reads: Option<Times>,
+    pub inflations: Option<Times>,
     pub stored_bytes: BTreeMap<String, u64>,
     pub takeovers: Option<usize>,
     pub bucket: Option<Troubles>,
@@ -109,6 +112,8 @@ impl Summary {
             arrivals,
             caught_up_spans_per_second: released_at.map(pace),
             fetched_times: record.fetched_times,
+            log_reads: record.read_counts.log_reads(),
+            inflations: record.read_counts.inflations(),
             takeovers: record.takeovers,
             bucket: record.bucket.clone(),
             starved_share: end.starved.div_duration_f64(end.at),
@@ -136,6 +141,17 @@ impl Summary {
             && times > max
         {
             fail(format!("the backlog was fetched more than {max} times"));
+        }
+        let times_max =
+            demands.target.and_then(|it| it.rereads_max).filter(|_| self.fault.is_none());
+        for (what, times) in
+            [("log was read", &self.log_reads), ("spans were inflated", &self.inflations)]
+        {
+            if let Some((_, max)) =
+                times.as_ref().zip(times_max).filter(|(it, max)| it.sum() > *max)
+            {
+                fail(format!("the {what} more than {max} times"));
+            }
         }
         let assemblers =
             self.roles.iter().find(|it| it.name == ASSEMBLER).map_or(0, |it| it.processes);

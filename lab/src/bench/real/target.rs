@@ -41,7 +41,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new(
         "target-incident",
         "After 10 s, 15% of traces fail, a third by timeouts whose callee runs on for 11 to 18 s",
-        |setup| _ = target(setup, incident),
+        |setup| target(setup, incident).rereads_max = Some(1.5),
     ),
     Scenario::new(
         "target-timeouts",
@@ -174,12 +174,13 @@ pub const SCENARIOS: &[Scenario] = &[
 ];
 
 fn target(setup: &mut Setup, layers: fn(Settings, u32) -> Vec<Layer>) -> &mut Target {
-    let (fault, nodes, dollars_max) = Default::default();
+    let (fault, nodes, dollars_max, rereads_max) = Default::default();
     sale(setup).target.insert(Target {
         layers,
         fault,
         nodes,
         dollars_max,
+        rereads_max,
         recovery: Recovery::TARGET,
     })
 }

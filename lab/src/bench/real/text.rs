@@ -7,6 +7,7 @@ use super::dollars::{Bill, dollars_between_zones};
 use super::effort::Effort;
 use super::flags::Place;
 use super::histograms::Row;
+use super::rereading::Times;
 use super::summary::{CLUSTER, Second, Summary, megabytes};
 use crate::bench::bucket::Troubles;
 
@@ -158,6 +159,17 @@ impl Summary {
         if let Some(times) = self.fetched_times {
             writeln!(f, "Fetched  {times:.2} times what was sent")?;
         }
+        for (name, times) in [("Log read", &self.log_reads), ("Inflated", &self.inflations)] {
+            if let Some(times) = times {
+                let shares = times.0.iter().map(|(purpose, it)| format!("{purpose} {it:.2}"));
+                writeln!(
+                    f,
+                    "{name} {:.2} times: {}",
+                    times.sum(),
+                    Vec::from_iter(shares).join(", ")
+                )?;
+            }
+        }
         write!(f, "Stored   ")?;
         if let Some(printed) = self.arrivals.iter().find(|it| it.place == Place::Store) {
             let output = self.stored_bytes.iter().filter(|(name, _)| !name.starts_with("log"));
@@ -190,6 +202,8 @@ impl Summary {
             ("failed_requests", 0, Some(self.sent.failed_attempts as f64)),
             ("takeovers", 0, self.takeovers.map(|it| it as f64)),
             ("pace", 2, self.caught_up_spans_per_second.map(|it| it / self.rate as f64)),
+            ("log_reads", 2, self.log_reads.as_ref().map(Times::sum)),
+            ("inflations", 2, self.inflations.as_ref().map(Times::sum)),
             ("starved_percent", 0, Some(100.0 * self.starved_share)),
             ("peak_mb", 0, budgeted.map(|it| it.peak_bytes).max().map(|it| it as f64 / 1e6)),
             ("ns", 0, nanos),
