@@ -81,11 +81,13 @@ impl Driver<'_> {
         tasks.push(self.count_spans().boxed());
         tasks.push(self.call_standbys().boxed());
         tasks.push(self.follow_members(pace).boxed());
+        let mut backpressure = (None, Instant::now());
         loop {
             let now = Instant::now().into_std();
             while let Some(action) = self.with_planner(|planner| planner.poll_action(now)) {
                 tasks.extend(self.perform(action));
             }
+            self.observe_backpressure(&mut backpressure);
             let deadline = self.with_planner(|planner| planner.poll_timeout(now));
             let performed = tokio::select! {
                 biased;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use etg_assembler::Assembler;
 use etg_core::{BlockEntry, PartSummary, Plan, Sharding, WindowId};
-use etg_planner::{Cause, Event, Failure, Task};
+use etg_planner::{Backpressure, Cause, Event, Failure, Task};
 use etg_rpc::protocol::{Answer, Call, CallError, Enclosure};
 use etg_rpc::{CallStatus, Patience, Witnesses};
 use etg_span::{Format, Shard};
@@ -175,6 +175,22 @@ impl Driver<'_> {
                 "until_plan",
                 Duration::from_millis(plan.time.since(table.owed_from.plus(reach))),
             );
+        }
+    }
+
+    /// Records each time for which the planner has had no room for a window. `last` is the reason so far, and when it began.
+    pub(super) fn observe_backpressure(&self, last: &mut (Option<Backpressure>, Instant)) {
+        let reason = self.with_planner(|planner| planner.backpressure());
+        if reason != last.0
+            && let (Some(ended), since) = std::mem::replace(last, (reason, Instant::now()))
+        {
+            let stage = match ended {
+                Backpressure::Windows => "blocked_by_windows",
+                Backpressure::Caches => "blocked_by_caches",
+                Backpressure::Spacing => "blocked_by_spacing",
+                Backpressure::Giant => "blocked_by_giant",
+            };
+            self.assembler.stages.observe(stage, since.elapsed());
         }
     }
 

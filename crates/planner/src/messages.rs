@@ -146,3 +146,16 @@ pub enum Cause {
     /// No assembler answers, or none can write the part for a reason of its own.
     Assemblers,
 }
+
+/// Why the open windows leave no room for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Backpressure {
+    /// As many are open as the assemblers may have.
+    Windows,
+    /// They list or own as much as the collectors can keep.
+    Caches,
+    /// The slowest shard is behind, so it gets fewer and larger windows.
+    Spacing,
+    /// A record with very many errors has a window to itself.
+    Giant,
+}

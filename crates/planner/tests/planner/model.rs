@@ -367,6 +367,15 @@ impl Run<'_> {
                 other => self.pending.push(Pending::Other(other)),
             }
         }
+        self.check_backpressure();
+    }
+
+    /// The planner names a reason whenever more windows are open than it may ever have, and none without an open one.
+    fn check_backpressure(&self) {
+        let (reason, open) = (self.planner.backpressure(), self.planner.progress().windows_open);
+        let factor = if self.bounds.reach.millis.is_some() { 4 } else { 1 };
+        let open_max = factor * Pace::default().unfinished_max as u64;
+        assert!(if open == 0 { reason.is_none() } else { reason.is_some() || open < open_max });
     }
 
     /// A takeover reads the records of the newest finished window, so that must stay repairable.
