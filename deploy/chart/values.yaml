@@ -84,7 +84,7 @@ collectors:
   replicas: 2
   memoryMi: 192
   cpu: 50m
-  scratchMi: 256
+  scratchMi: 512
   maxUnavailable: 25%
   # As for receivers.
   autoscaling:

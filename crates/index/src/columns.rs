@@ -16,6 +16,16 @@ pub trait Cell<const N: usize>: Copy {
     fn from_bytes(bytes: [u8; N]) -> Self;
 }
 
+impl Cell<1> for u8 {
+    fn to_bytes(self) -> [u8; 1] {
+        [self]
+    }
+
+    fn from_bytes([byte]: [u8; 1]) -> Self {
+        byte
+    }
+}
+
 impl Cell<4> for u32 {
     fn to_bytes(self) -> [u8; 4] {
         self.to_le_bytes()

@@ -9,7 +9,7 @@ use anyhow::Result;
 use etg_collector::{Collector, CollectorLimits};
 use etg_rpc::protocol::CopyId;
 use etg_status::{Monitor, Role};
-use etg_store::NodeRole;
+use etg_store::{Manifest, NodeRole};
 use futures::FutureExt;
 use tokio::time::{sleep, timeout};
 
@@ -85,12 +85,7 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         }
         None => args.streams.open(location, &manifest, &args.end, args.node.memory).await?,
     };
-    let limits = CollectorLimits::for_store(args.node.memory, &manifest);
-    let collector = Collector::new(source, &manifest, limits, etg_status::now_millis);
-    let collector = match &args.streams.source {
-        Some(Source::Folder(folder)) => collector.of_copy(copy_in(folder)),
-        _ => collector,
-    };
+    let collector = new_collector(&args, source, &manifest);
     let (collector, terminated) = (Arc::new(collector), terminated(&monitor)?);
     starvation::measure(&collector.standing)?;
     monitor.set_standing(collector.standing.clone());
@@ -116,6 +111,20 @@ pub async fn run(args: Args, cli: &clap::Command) -> Result<()> {
         served = args.node.serve(monitor.serve(collector.clone()), Role::Collector, &store, &manifest) => served,
         () = leave => Ok(()),
         never = collector.watch_streams() => match never {},
+    }
+}
+
+fn new_collector(
+    args: &Args,
+    source: Box<dyn etg_source::Source>,
+    manifest: &Manifest,
+) -> Collector {
+    let limits = CollectorLimits::for_store(args.node.memory, manifest).with_record_file();
+    let collector = Collector::new(source, manifest, limits, etg_status::now_millis)
+        .spawning(etg_source::spawn_blocking);
+    match &args.streams.source {
+        Some(Source::Folder(folder)) => collector.of_copy(copy_in(folder)),
+        _ => collector,
     }
 }
 

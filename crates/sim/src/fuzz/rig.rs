@@ -69,8 +69,13 @@ pub fn store(memory: &InMemory) -> Store {
 
 pub fn collector() -> Collector {
     let reading = ReaderLimits { readers: 1, cached_bytes: 0, open_bytes: 0 };
-    let limits =
-        CollectorLimits { index_bytes: 4 << 10, index_file_bytes: 0, reply_bytes: 40, reading };
+    let limits = CollectorLimits {
+        index_bytes: 4 << 10,
+        index_file_bytes: 0,
+        record_file_bytes: 0,
+        reply_bytes: 40,
+        reading,
+    };
     Collector::new(Box::new(Texts), &manifest(), limits, || 1)
 }
 

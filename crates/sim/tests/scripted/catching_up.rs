@@ -113,3 +113,22 @@ fn a_backlog_of_sampled_traces_is_owned_in_windows_whose_rows_fit_the_memory() {
     let listed_max = totals.windows(2).map(|it| it[1] - it[0]).max().unwrap();
     assert!(listed_max <= 15_000, "a plan lists {listed_max} traces");
 }
+
+/// The collector's memory keeps the records of a second of traffic open, and each window takes two.
+#[test]
+fn slow_windows_do_not_cap_the_throughput_of_a_collector_that_has_a_file() {
+    let last_output_at = |record_file_bytes| {
+        let script = Script::receivers(1).nodes(1, 2).bucket_takes(0.3).layout(|layout| {
+            let limits = &mut layout.collectors[0];
+            (limits.reading.cached_bytes, limits.reading.open_bytes) = (64 << 10, 32 << 10);
+            (limits.record_file_bytes, layout.pace.shards_min) = (record_file_bytes, 2);
+        });
+        let failure =
+            |n: u32| [SdkSpan::new(Role::Server).failed().enters(0, 1.0 + f64::from(n / 50) / 4.0)];
+        let record =
+            (0..6_000).fold(script, |it, n| it.sdk_trace(&failure(n))).true_clocks().check();
+        record.progress.last().unwrap().0.as_secs_f64()
+    };
+    let (without_file, with_file) = (last_output_at(0), last_output_at(64 << 20));
+    assert!(with_file + 5.0 < without_file, "{with_file} s, and {without_file} s without the file");
+}
