@@ -24,6 +24,7 @@ use std::thread::JoinHandle;
 
 use etg_core::{Answers, Doubts, OutputCounts, PartSummary, TableSummary, TraceNotes, WindowId};
 use etg_span::{Format, Shard, TraceId};
+use futures::future::join;
 use futures::{StreamExt, stream};
 use object_store::GetRange;
 use object_store::path::Path;
@@ -372,42 +373,14 @@ impl PartReader {
         let Some((header, own_object)) = store.get_as(&name, decode).await? else {
             return Ok(None);
         };
-        let (mut spool, mut pages, mut bytes) =
-            (SpooledTempFile::new(0), Vec::<(Section, _, _)>::new(), 0);
-        let page_count = header.pages.iter().flatten().count() as u64;
-        let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
-        let mut has_sampled_expired = false;
-        'sections: for &section in sections.list() {
-            let fetch = |checksum| async move {
-                get_page(
-                    store,
-                    &page_name(plan.window, shard, section as usize, checksum),
-                    checksum,
-                )
-                .await
-            };
-            let mut fetched = stream::iter(header.pages[section as usize].clone())
-                .map(fetch)
-                .buffered(at_once.clamp(PAGES_AT_ONCE_MIN, PAGES_AT_ONCE_MAX) as usize);
-            while let Some(page) = fetched.next().await {
-                let page = match SAMPLED.contains(&(section as usize)) {
-                    true => store.unless_sampled_expired(plan.window, page).await?,
-                    false => Some(page?),
-                };
-                let Some(page) = page else {
-                    pages.retain(|&(section, ..)| !SAMPLED.contains(&(section as usize)));
-                    has_sampled_expired = true;
-                    continue 'sections;
-                };
-                let name = page_name(plan.window, shard, section as usize, page.checksum());
-                bytes += page.bytes().len();
-                pages.push((section, name, Kept::new(page, bytes, &mut spool)?));
-            }
-            if section == Section::Traces {
-                pages.push((section, name.clone(), Kept::InMemory(own_object.clone())));
-            }
-        }
-        let (shared, shared_frames) = read_shared(store, (plan.window, shard), &header).await?;
+        let part = (plan.window, shard);
+        let (pages, shared) = join(
+            read_pages(store, part, (&header, &own_object), sections),
+            read_shared(store, part, &header),
+        )
+        .await;
+        let (Pages { kept: pages, spool, has_sampled_expired }, (shared, shared_frames)) =
+            (pages?, shared?);
         let Header { counts, part_doubts, loss, format, is_placeholder, .. } = header;
         let (ahead, pages_read, page_header) = Default::default();
         Ok(Some(Self {
@@ -599,6 +572,55 @@ impl Sections {
             ],
         }
     }
+}
+
+/// The wanted pages of a part.
+struct Pages {
+    kept: Vec<(Section, Path, Kept)>,
+    spool: SpooledTempFile,
+    has_sampled_expired: bool,
+}
+
+/// Fetches the pages of all `sections` side by side, since a round trip for each section would delay all later parts.
+async fn read_pages(
+    store: &Store,
+    (window, shard): (WindowId, Shard),
+    (header, own_object): (&Header, &Envelope),
+    sections: Sections,
+) -> Result<Pages, StoreError> {
+    let (mut spool, mut kept, mut bytes) =
+        (SpooledTempFile::new(0), Vec::<(Section, _, _)>::new(), 0);
+    let page_count = header.pages.iter().flatten().count() as u64;
+    let at_once = FETCHED_BYTES * page_count / header.pages_bytes.max(1);
+    let names = header.pages_in(sections.list().iter().map(|&it| it as usize), window, shard);
+    let fetch = |(name, checksum): (Path, u64)| async move {
+        get_page(store, &name, checksum).await.map(|page| (page, name))
+    };
+    let mut fetched = stream::iter(names)
+        .map(fetch)
+        .buffered(at_once.clamp(PAGES_AT_ONCE_MIN, PAGES_AT_ONCE_MAX) as usize);
+    let mut expired_in = None;
+    for &section in sections.list() {
+        for _ in &header.pages[section as usize] {
+            let page = fetched.next().await.expect("each listed page is fetched");
+            let page = match SAMPLED.contains(&(section as usize)) {
+                _ if expired_in == Some(section) => continue,
+                true => store.unless_sampled_expired(window, page).await?,
+                false => Some(page?),
+            };
+            let Some((page, name)) = page else {
+                kept.retain(|&(section, ..)| !SAMPLED.contains(&(section as usize)));
+                expired_in = Some(section);
+                continue;
+            };
+            bytes += page.bytes().len();
+            kept.push((section, name, Kept::new(page, bytes, &mut spool)?));
+        }
+        if section == Section::Traces {
+            kept.push((section, part_name(window, shard), Kept::InMemory(own_object.clone())));
+        }
+    }
+    Ok(Pages { kept, spool, has_sampled_expired: expired_in.is_some() })
 }
 
 /// The shared contexts of the part that has this `header`.

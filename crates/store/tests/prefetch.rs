@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use etg_core::{PartSummary, WindowId};
 use etg_span::{Format, Shard};
-use etg_store::{Next, Output, PartWriter, Store, StoredPlan};
+use etg_store::{Next, Output, PartWriter, Section, Sections, Store, StoredPlan};
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 /// A part of one trace with `shard + 1` spans, and a page for each.
@@ -109,4 +109,23 @@ async fn a_wide_prefetch_reads_a_window_of_many_shards_in_few_round_trips() {
         round_trips.push(began.elapsed().as_secs());
     }
     assert!(2 * round_trips[1] < round_trips[0], "{round_trips:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_pages_of_all_sections_of_a_part_take_one_round_trip() {
+    let config = ThrottleConfig { wait_get_per_call: Duration::from_secs(1), ..<_>::default() };
+    let objects = ThrottledStore::new(object_store::memory::InMemory::new(), config);
+    let store = Store::new(Arc::new(objects));
+    let plan = store.create_plan(common::plan(0, 1), &[]).await.unwrap().unwrap();
+    let shard = Shard::new(0, 1).unwrap();
+    let mut part = PartWriter::new(&store, &plan, shard, Format::Lines, 1_000);
+    for section in [Section::Late, Section::Arriving, Section::SampledLate, Section::Sampled] {
+        part.select(section);
+        assert!(!part.push_span(b"a"));
+        part.end_trace();
+    }
+    part.finish().await.unwrap();
+    let began = tokio::time::Instant::now();
+    store.open_part(plan.into(), shard, Sections::Everything).await.unwrap().unwrap();
+    assert_eq!(began.elapsed().as_secs(), 2, "one is for the part's own object");
 }
