@@ -23,7 +23,7 @@ impl Exporter<'_> {
         let ledger = progress.tenants.clone().expect("it is opened for tenants");
         self.job.source.router.chosen.resume_at(progress.position.checkpoint.window).await;
         let mut dispatcher = Dispatcher::new(
-            (self.job, self.set_aside, self.sizes),
+            (self.job, self.set_aside, self.rereader, self.sizes),
             (self.delivery.twin(), pool),
             (progress.position, progress.spans_read, ledger),
         );

@@ -363,6 +363,18 @@ impl Delivery {
         left.untried.extend(Vec::from_iter(same).into_iter().rev().map(|it| it.0));
     }
 
+    /// Takes the place of [`Self::deliver`] for new spans that were all accepted at their first attempt.
+    pub fn note_accepted_batch(&mut self) {
+        self.note_acceptance();
+        self.is_accepting = true;
+    }
+
+    fn note_acceptance(&mut self) {
+        (self.has_accepted, self.unavailable_batches) = (true, 0);
+        self.health.set_trouble(None);
+        self.health.note_progress();
+    }
+
     /// The largest request that may be sent right now.
     pub fn allowed_bytes(&self) -> usize {
         self.size_limit.bytes()
@@ -494,9 +506,7 @@ impl Delivery {
                 }
             };
             let Some(reason) = attempt.outcome.failure() else {
-                (self.has_accepted, self.unavailable_batches) = (true, 0);
-                self.health.set_trouble(None);
-                self.health.note_progress();
+                self.note_acceptance();
                 return attempt;
             };
             self.last_failure = reason.into();

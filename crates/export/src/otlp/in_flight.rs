@@ -3,12 +3,13 @@
 //! Each acceptance lets one more request be in flight, and any other answer leaves only one. So a backend that is
 //! slow gets many requests at once, and one that is unwell gets no more than it would from a single sender.
 //!
-//! A batch that is accepted gives its place up at once, even if an earlier one has no answer yet. So a request that hangs
-//! holds the checkpoint back until its timeout, but no later trace. A pause that the backend asks for begins with
-//! that answer, and not only when its batch is handed on.
+//! A batch that is accepted gives its place and its memory up at once, even if it cannot be handed on yet. So a request that hangs
+//! holds the checkpoint back until its timeout, but no later trace, and nor does a slow save of the checkpoint. A pause that the
+//! backend asks for begins with that answer, and not only when its batch is handed on.
 
 use std::collections::VecDeque;
 use std::pin::pin;
+use std::time::Instant;
 
 use bytes::Bytes;
 use etg_core::Tenant;
@@ -16,11 +17,12 @@ use etg_store::StoreError;
 use tokio::task::JoinSet;
 
 use super::client::{Attempt, Client};
+use super::outcome::Outcome;
 use crate::health::ShareHealth;
 use crate::reading::{Batches, Ready};
 
 pub const REQUESTS_MAX: usize = 32;
-/// Beyond so many batches, or the memory for batches, new traces wait for the answer to the oldest request.
+/// Beyond so many entries, or the memory for batches, new traces wait for the answer to the oldest request.
 const ENTRIES_MAX: usize = 4_096;
 
 /// A batch as one request. It has none if it is empty or too large.
@@ -28,7 +30,12 @@ pub type Body = Option<Bytes>;
 
 /// A batch, and what has become of it.
 pub struct Entry {
+    number: usize,
     pub ready: Ready<Body>,
+    /// The backend has accepted so many spans, of the batch and of those that were joined with it. It then has no traces left.
+    pub accepted_spans: u64,
+    /// The latest [`Batch::caught_up_at`](crate::reading::Batch::caught_up_at) of those batches.
+    pub caught_up_at: Option<Instant>,
     /// Without one, it is still to be sent.
     pub attempt: Option<Attempt>,
     is_awaited: bool,
@@ -40,7 +47,11 @@ pub struct Entry {
 
 impl Entry {
     fn is_accepted(&self) -> bool {
-        is_accepted(&self.attempt)
+        self.accepted_spans > 0 || is_accepted(&self.attempt)
+    }
+
+    fn is_settled(&self) -> bool {
+        self.ready.batch.traces.is_empty() && self.ready.batch.put_off.is_none()
     }
 
     fn has_stalled(&self) -> bool {
@@ -57,8 +68,8 @@ pub struct InFlight {
     entries: VecDeque<Entry>,
     /// How many entries have spans that are not accepted.
     unaccepted: usize,
-    /// How many batches were handed on, which is the number of the first entry.
-    handed_on: usize,
+    /// That of the next batch.
+    next_number: usize,
     /// Each ends with the number of its batch.
     requests: JoinSet<(usize, Client, Attempt)>,
     requests_max: usize,
@@ -77,7 +88,7 @@ impl InFlight {
             batches,
             entries: VecDeque::new(),
             unaccepted: 0,
-            handed_on: 0,
+            next_number: 0,
             requests: JoinSet::new(),
             requests_max: 1,
             unused,
@@ -133,6 +144,26 @@ impl InFlight {
         }
     }
 
+    /// Joins the entry at this `place` with its neighbours if they have nothing left to send. The last position covers the others.
+    fn join_settled(&mut self, place: usize) {
+        for later in [place + 1, place].into_iter().filter(|&it| it > 0) {
+            if [later - 1, later]
+                .iter()
+                .all(|&it| self.entries.get(it).is_some_and(Entry::is_settled))
+            {
+                let earlier = self.entries.remove(later - 1).expect("it was looked at");
+                let joined = &mut self.entries[later - 1];
+                joined.accepted_spans += earlier.accepted_spans;
+                joined.caught_up_at = joined.caught_up_at.or(earlier.caught_up_at);
+            }
+        }
+    }
+
+    /// Whether a batch gets no further until it is handed on.
+    pub fn is_held_up(&self) -> bool {
+        self.entries.iter().find(|it| !it.is_settled()).is_some_and(|it| !it.is_awaited)
+    }
+
     /// Sends nothing further, and returns whether some batch is still to be handed on.
     pub fn drains(&mut self) -> bool {
         self.end.get_or_insert(Ok(()));
@@ -142,8 +173,8 @@ impl InFlight {
     fn send(&mut self, mut ready: Ready<Body>, bytes_max: usize) {
         // The pieces of a trace must arrive in order.
         let may_send = !self.is_within_a_trace && self.unused.pause.is_over();
-        let (number, body) =
-            (self.handed_on + self.entries.len(), std::mem::take(&mut ready.encoded));
+        let (number, body) = (self.next_number, std::mem::take(&mut ready.encoded));
+        self.next_number += 1;
         let body = body.filter(|it| may_send && it.len() <= bytes_max);
         let is_awaited = body.is_some();
         if let Some(body) = body {
@@ -156,12 +187,28 @@ impl InFlight {
         self.is_within_a_trace = ready.batch.ends_within_a_trace();
         self.end = ready.batch.is_last.then_some(Ok(()));
         self.unaccepted += usize::from(!ready.batch.traces.is_empty());
-        let (attempt, is_outdated, is_overtaken) = Default::default();
-        self.entries.push_back(Entry { ready, attempt, is_awaited, is_outdated, is_overtaken });
+        let (accepted_spans, attempt, is_outdated, is_overtaken) = Default::default();
+        self.entries.push_back(Entry {
+            number,
+            caught_up_at: ready.batch.caught_up_at,
+            ready,
+            accepted_spans,
+            attempt,
+            is_awaited,
+            is_outdated,
+            is_overtaken,
+        });
+        self.join_settled(self.entries.len() - 1);
     }
 
     fn note_answer(&mut self, (number, client, attempt): (usize, Client, Attempt)) {
-        let entry = &mut self.entries[number - self.handed_on];
+        let place = self.entries.binary_search_by_key(&number, |it| it.number);
+        let place = place.expect("an entry stays until it is answered");
+        let entry = &mut self.entries[place];
+        // The report of a partial success needs the traces.
+        if matches!(attempt.outcome, Outcome::Accepted) {
+            entry.accepted_spans = entry.ready.free();
+        }
         (entry.attempt, entry.is_awaited) = (Some(attempt), false);
         self.idle.push(client);
         if entry.is_accepted() {
@@ -169,6 +216,7 @@ impl InFlight {
             self.requests_max =
                 REQUESTS_MAX.min(self.requests_max + usize::from(!entry.is_outdated));
             self.health.note_progress();
+            self.join_settled(place);
         } else if entry.has_stalled() {
             // The idle connections may lead to the same dead replica.
             self.idle.clear();
@@ -177,7 +225,6 @@ impl InFlight {
 
     fn take_first(&mut self) -> Entry {
         let mut first = self.entries.pop_front().expect("it was looked at");
-        self.handed_on += 1;
         if first.is_accepted() || first.ready.batch.traces.is_empty() {
             return first;
         }

@@ -66,7 +66,7 @@ use self::tenants::Pool;
 pub use self::variables::Variable;
 use crate::loss::Loss;
 use crate::position::Position;
-use crate::reading::{BATCH_BYTES, Batch, Batches, Reread, Sizes, Source, read_again};
+use crate::reading::{BATCH_BYTES, Batch, Batches, Reread, Rereader, Sizes, Source};
 use crate::registration::Registration;
 use crate::sharing::{self, Ended, Job};
 use crate::unavailable::retry_while_unavailable;
@@ -74,7 +74,9 @@ use crate::{ExportError, Health, early};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
-/// The backlog has a turn of this length between two batches of new traces.
+/// Later traces wait for so many pieces of a large one. The others go into the backlog, which costs a second reading.
+const PIECES_MAX: usize = 3;
+/// The backlog has turns of this length. New traces are sent meanwhile if the backend accepts them, and otherwise in between.
 const RETRY_TURN: Duration = Duration::from_millis(500);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
 /// At the end of a store, so many refusals in a row show that the backend refuses everything.
@@ -88,6 +90,7 @@ struct Exporter<'a> {
     logged_loss: Loss,
     registration: Registration<Progress>,
     set_aside: &'a set_aside::Queue,
+    rereader: &'a Rereader,
     /// Whether the last batch had all that the store held.
     is_caught_up: bool,
     backlog_rests_until: Instant,
@@ -169,10 +172,12 @@ async fn export(
     let progress = Progress { target, ..saved }.for_tenants(client.names_tenants());
     let checkpoint = (registration.log.clone(), &progress.pieces_set_aside[..]);
     let set_aside = &set_aside::Queue::open(&job.source, checkpoint).await?;
+    let rereader = &Rereader::default();
     let mut exporter = Exporter {
         job,
         sizes: Sizes {
             piece_bytes: request_bytes_max,
+            pieces_max: if client.names_tenants() { usize::MAX } else { PIECES_MAX },
             batch_bytes: (request_bytes_max / 4 * 3).clamp(BATCH_BYTES_MIN, BATCH_BYTES),
             shares_contexts: true,
         },
@@ -184,6 +189,7 @@ async fn export(
         progress,
         registration,
         set_aside,
+        rereader,
         is_caught_up: false,
         backlog_rests_until: Instant::now(),
         mending_pace: Pace::default(),
@@ -230,9 +236,13 @@ impl Exporter<'_> {
         let batches = Batches::start(source, (self.progress.position, sizes), health, encode);
         let mut in_flight = InFlight::new(batches, client, health.clone());
         while !self.job.is_given_up() || in_flight.drains() {
-            let Entry { ready, attempt, is_overtaken, .. } =
+            let Entry { ready, accepted_spans, caught_up_at, attempt, is_overtaken, .. } =
                 in_flight.next(self.delivery.allowed_bytes()).await?;
             let (batch, mut rest) = (&ready.batch, Duration::ZERO);
+            if accepted_spans > 0 {
+                self.progress.spans_read += accepted_spans;
+                self.delivery.note_accepted_batch();
+            }
             if let Some(request) = Request::of(&batch.traces, self.progress.spans_read) {
                 self.progress.spans_read += request.span_count();
                 if !(is_overtaken && self.set_overtaken_aside(&request, &attempt).await) {
@@ -241,6 +251,11 @@ impl Exporter<'_> {
                     rest = self.delivery.rest(&tally);
                 }
             }
+            if let Some(pieces) = batch.put_off.clone() {
+                let stretch = Stretch::put_off(pieces, self.progress.spans_read);
+                self.progress.spans_read += stretch.spans;
+                self.progress.backlog.insert(stretch);
+            }
             health.note_progress();
             (self.read_position, self.is_caught_up) =
                 (batch.position, batch.caught_up_at.is_some());
@@ -248,7 +263,7 @@ impl Exporter<'_> {
             if batch.is_last {
                 return Ok(true);
             }
-            batch.caught_up_at.inspect(|&time| health.set_caught_up(time));
+            caught_up_at.inspect(|&time| health.set_caught_up(time));
             drop(ready);
             if rest.is_zero() {
                 // A save takes several round trips to a bucket, for which no new trace should wait.
@@ -257,7 +272,7 @@ impl Exporter<'_> {
                 self.save_if_due().await?;
                 sleep(rest).await;
             }
-            self.retry_for_a_turn().await?;
+            self.retry_for_a_turn(&mut in_flight).await?;
         }
         self.save().await.map(|()| false)
     }
@@ -283,6 +298,7 @@ impl Exporter<'_> {
         answer: Option<Attempt>,
         (origin, terms): (Origin, Terms),
     ) -> Result<Tally, ExportError> {
+        let terms = Terms { is_put_off: false, ..terms };
         let sent = Stretch { terms, ..request.stretch() };
         let Progress { spans_read, backlog, .. } = &mut self.progress;
         let whole = Request { parts: request.parts.clone(), ..*request };
@@ -314,7 +330,7 @@ impl Exporter<'_> {
 
     /// Rests spare a backend that refuses everything. One that accepts new traces gets them only for traces that have
     /// failed alone, as good ones may be waiting among the others.
-    async fn retry_for_a_turn(&mut self) -> Result<(), ExportError> {
+    async fn retry_for_a_turn(&mut self, in_flight: &mut InFlight) -> Result<(), ExportError> {
         let began = Instant::now();
         while began.elapsed() < RETRY_TURN
             && let now = Instant::now()
@@ -322,9 +338,18 @@ impl Exporter<'_> {
                 || self.delivery.is_accepting && self.progress.backlog.has_untried())
             && let Some(stretch) = self.progress.backlog.take_due(now)
         {
-            let tally = self.retry(stretch).await?;
+            let is_beside = self.delivery.is_accepting;
+            let tally = match is_beside {
+                true => {
+                    in_flight.during(self.delivery.allowed_bytes(), self.retry(stretch)).await?
+                }
+                false => self.retry(stretch).await?,
+            };
             if let Some(rest) = self.delivery.rest_after_retry(&tally, now) {
                 self.backlog_rests_until = Instant::now() + rest;
+            }
+            if is_beside && in_flight.is_held_up() {
+                break;
             }
         }
         while began.elapsed() < RETRY_TURN && self.mend().await?.is_some() {}
@@ -424,7 +449,7 @@ impl Exporter<'_> {
         let range = (stretch.start..stretch.end, self.progress.position);
         let source = self.job.source.as_selected_by(stretch.terms.selection);
         let Reread { traces, goes_on_at, may_lack_pieces, has_gaps } =
-            read_again(&source, range, self.sizes).await?;
+            self.rereader.read(&source, range, self.sizes).await?;
         // The loss of an unpinned stretch is reported. To mend it would repeat other traces for as long as some are refused.
         if may_lack_pieces && !stretch.terms.is_unpinned {
             let end = goes_on_at.unwrap_or(stretch.end);
@@ -456,7 +481,8 @@ impl Exporter<'_> {
         let source =
             Source { only_pieces_until: Some(mending.last_lost), ..self.job.source.clone() };
         let range = (mending.start..position.checkpoint, position);
-        let Reread { traces, goes_on_at, .. } = read_again(&source, range, self.sizes).await?;
+        let Reread { traces, goes_on_at, .. } =
+            self.rereader.read(&source, range, self.sizes).await?;
         let mut tally = Tally::default();
         if let Some(request) = Request::of(&traces, 0) {
             // A tenant that fails must not keep the mending of the others waiting.
@@ -492,7 +518,9 @@ impl Exporter<'_> {
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
-        self.job.health.set_waiting(self.waiting_spans());
+        let put_off = self.progress.backlog.stretches().iter().filter(|it| it.terms.is_put_off);
+        self.job.health.set_waiting(self.waiting_spans() - put_off.map(|it| it.spans).sum::<u64>());
+        self.rereader.drop_idle();
         let has_sent = self
             .registration
             .saved

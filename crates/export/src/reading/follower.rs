@@ -20,8 +20,6 @@ use crate::unavailable::retry_while_unavailable;
 
 /// A batch is also closed when it has been filling for this long.
 const BATCH_TIME: Duration = Duration::from_millis(200);
-/// The same for one that is read again. It begins with the first trace, as a slow bucket takes longer than this to open a part.
-const REREAD_TIME: Duration = Duration::from_millis(500);
 /// A share may keep its turn for this long while others wait.
 const TURN_TIME: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -33,6 +31,9 @@ pub struct Batch {
     pub traces: Vec<ExportedTrace>,
     /// Their size, as [`Sizes::batch_bytes`] counts it.
     pub bytes: usize,
+    /// Pieces of a large trace that follow those and are left in the store, with the number of their spans. They are sent one after
+    /// another, which takes seconds that no later trace should wait for.
+    pub put_off: Option<(Range<Checkpoint>, u64)>,
     /// Where to resume after the traces have been delivered.
     pub position: Position,
     /// If the store had nothing more: a time up to which all its output is in this batch or an earlier one.
@@ -42,9 +43,9 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
+    /// Whether the last trace continues in the next batch. If so, that has a piece of it, or puts one off.
     pub fn ends_within_a_trace(&self) -> bool {
-        self.traces.last().is_some_and(|trace| !trace.is_last)
+        self.put_off.is_none() && self.traces.last().is_some_and(|trace| !trace.is_last)
     }
 }
 
@@ -56,6 +57,8 @@ pub struct Follower {
     loss: Loss,
     reader: Reader,
     health: ShareHealth,
+    /// How many pieces it has read of a trace that has further ones.
+    pieces: usize,
     is_caught_up: bool,
     /// Its [turn](super::Budget::turns), and when that began.
     turn: Option<(OwnedSemaphorePermit, Instant)>,
@@ -79,6 +82,7 @@ impl Follower {
             loss,
             reader,
             health,
+            pieces: 0,
             is_caught_up: false,
             turn: None,
             is_drained: true,
@@ -112,27 +116,31 @@ impl Follower {
         self.take_turn().await;
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         let (mut contexts, mut last_end) = (SharedSize::default(), Checkpoint::default());
+        let mut put_off = None;
         let (checkpoint, is_last) = loop {
-            let next = retry_while_unavailable(async || self.reader.next().await).await;
-            let (expired, lost) = std::mem::take(&mut self.reader.expired);
-            self.passed = self.passed.map(|it| it.with(expired, u64::saturating_add));
-            if !lost.is_zero()
-                && !self.source.is_done_by_another(WindowId(self.reader.sampled.sent.0 - 1)).await?
-            {
-                self.count_expired_sampled(lost);
-            }
-            let Some(next) = self.skip_if_expired(next).await? else { continue };
+            let next = self.next_trace().await?;
             let Next::Page(trace) = next else {
                 self.is_caught_up = !self.reader.is_yielding || matches!(next, Next::End);
                 self.is_drained = true;
                 break (self.reader.awaited(), matches!(next, Next::End));
             };
+            if self.pieces == self.sizes.pieces_max {
+                let (range, spans) = put_off.get_or_insert((trace.start..trace.start, 0));
+                (range.end, *spans) = (trace.end(), *spans + trace.spans().len() as u64);
+                self.passed.iter_mut().for_each(|it| it.add(&trace));
+                if trace.is_last {
+                    self.pieces = 0;
+                    break (trace.end(), false);
+                }
+                continue;
+            }
             let (end, added_bytes) = (trace.end(), self.sizes.added_by(&trace, &mut contexts));
             if bytes >= self.sizes.batch_bytes && bytes + added_bytes > self.sizes.piece_bytes {
                 self.reader.put_back(trace);
                 break (last_end, false);
             }
             (bytes, last_end) = (bytes + added_bytes, end);
+            self.pieces = if trace.is_last { 0 } else { self.pieces + 1 };
             self.passed.iter_mut().for_each(|it| it.add(&trace));
             traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
             // A huge resource does not fill a batch by itself, or it would be sent again for each of its traces.
@@ -159,10 +167,28 @@ impl Follower {
         Ok(Batch {
             traces,
             bytes,
+            put_off: put_off.filter(|it| it.1 > 0),
             position,
             caught_up_at: self.is_caught_up.then_some(started),
             is_last,
         })
+    }
+
+    /// The next trace or piece that retention has left.
+    async fn next_trace(&mut self) -> Result<Next<ExportedTrace>, StoreError> {
+        loop {
+            let next = retry_while_unavailable(async || self.reader.next().await).await;
+            let (expired, lost) = std::mem::take(&mut self.reader.expired);
+            self.passed = self.passed.map(|it| it.with(expired, u64::saturating_add));
+            if !lost.is_zero()
+                && !self.source.is_done_by_another(WindowId(self.reader.sampled.sent.0 - 1)).await?
+            {
+                self.count_expired_sampled(lost);
+            }
+            if let Some(next) = self.skip_if_expired(next).await? {
+                return Ok(next);
+            }
+        }
     }
 
     /// Retention has deleted so many sampled traces unread. It is unknown how many of them would have met a condition.
@@ -220,69 +246,4 @@ impl Follower {
         sleep(POLL_INTERVAL.max(output.poll_interval())).await;
         Ok(())
     }
-}
-
-/// The first batch of a range of the output that was read before.
-pub struct Reread {
-    pub traces: Vec<ExportedTrace>,
-    /// Where the range goes on, if it does.
-    pub goes_on_at: Option<Checkpoint>,
-    /// Early pieces may be gone from it, whose spans the export may have left out of later output.
-    pub may_lack_pieces: bool,
-    /// Something of what it has passed was deleted or given up.
-    pub has_gaps: bool,
-}
-
-/// Reads the first batch of a `range` again, without what retention has deleted since.
-pub async fn read_again(
-    source: &Source,
-    (range, Position { history, sampled, early, .. }): (Range<Checkpoint>, Position),
-    sizes: Sizes,
-) -> Result<Reread, StoreError> {
-    let Checkpoint { window, shard, .. } = range.start;
-    let is_one_part = (window, shard) == (range.end.window, range.end.shard);
-    let open = if is_one_part { Output::of_part } else { Output::from_part };
-    let output = open(source.store.clone(), window, shard);
-    let mut reader =
-        Reader::new(source, output, (range.start, history, sampled, early), sizes.piece_bytes);
-    let (mut traces, mut bytes, mut contexts) = (Vec::new(), 0, SharedSize::default());
-    let (mut has_expired, mut started) = (false, None);
-    let goes_on_at = loop {
-        let next = retry_while_unavailable(async || match reader.next().await? {
-            // What was read before is not there now. Retention has deleted it, or it is lost.
-            Next::Pending if reader.awaited() < range.end => {
-                reader.output.check_not_lost().await?;
-                Err(StoreError::Unavailable("it lacks traces that it had".into()))
-            }
-            next => Ok(next),
-        });
-        match next.await {
-            Ok(Next::Page(mut trace)) if trace.start < range.end => {
-                // Nearly all of a long range may be left out, or it may have very many small parts.
-                let has_taken_long = started.get_or_insert_with(Instant::now).elapsed()
-                    > REREAD_TIME
-                    && trace.start > range.start;
-                if bytes >= sizes.batch_bytes || has_taken_long {
-                    break Some(trace.start);
-                }
-                bytes += sizes.added_by(&trace, &mut contexts);
-                trace.truncate(range.end);
-                let end = trace.end();
-                traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
-                if end == range.end {
-                    break None;
-                }
-            }
-            Ok(_) => break None,
-            Err(StoreError::Expired { low_watermark: window, .. }) => {
-                let kept = Checkpoint { window, ..Checkpoint::default() };
-                has_expired = true;
-                break Some(kept).filter(|&kept| kept < range.end);
-            }
-            Err(error) => return Err(error),
-        }
-    };
-    let may_lack_pieces = early.sends_pieces_of(window) && (has_expired || reader.early != early);
-    let has_gaps = has_expired || !reader.expired.0.is_zero() || reader.output.parts_given_up() > 0;
-    Ok(Reread { traces, goes_on_at, may_lack_pieces, has_gaps })
 }

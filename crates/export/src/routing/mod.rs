@@ -113,7 +113,7 @@ pub struct Router {
     manifest: Arc<Manifest>,
     pub chosen: Arc<Chosen>,
     /// It stands for an earlier condition, and sends what that has chosen.
-    is_recalling: bool,
+    pub is_recalling: bool,
 }
 
 /// The courses of the traces in one part.

@@ -30,6 +30,32 @@ fn new_traces_go_on_while_a_request_hangs() {
 }
 
 #[test]
+fn so_do_more_than_fit_the_memory() {
+    let (world, (receiver, _)) = (World::new(1), picky_backend(Answer::Silence));
+    let _up = world.up_live(IN_TIME);
+    let mut exporter = export(&world, &receiver, "grpc", "--timeout 1h --memory 64MiB");
+    export_one_more(&world, &receiver, "1");
+    append_trace(&world, "bad", 1, 100);
+    exporter.runs_until("the request that hangs", || {
+        receiver.calls().iter().any(|it| it.answer == Answer::Silence)
+    });
+    (0x100..0x200).for_each(|id| append_trace(&world, &format!("{id:x}"), 4, 10_000));
+    exporter.runs_until("10 MB of traces", || receiver.spans_taken() == 2 + 4 * 0x100);
+}
+
+#[test]
+fn new_traces_do_not_wait_for_the_later_pieces_of_a_giant() {
+    let world = World::new(1);
+    append_trace(&world, "a11", 1_000, 10_000);
+    let _up = world.up_live(IN_TIME);
+    let receiver =
+        Receiver::start(|call, _| if call == 5 { Answer::Silence } else { Answer::Accept });
+    let mut exporter = export(&world, &receiver, "grpc", "--timeout 1h --request-size 400kB");
+    exporter.runs_until("the piece that hangs", || receiver.calls().len() > 5);
+    export_one_more(&world, &receiver, "1");
+}
+
+#[test]
 fn new_traces_go_on_while_a_checkpoint_cannot_be_saved() {
     let (mut world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
     let [is_refusing, has_refused] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));

@@ -56,7 +56,7 @@ use super::set_aside::Queue;
 use super::standing::Standings;
 use crate::ExportError;
 use crate::position::Position;
-use crate::reading::{Batch, Batches, Ready, Sizes};
+use crate::reading::{Batch, Batches, Ready, Rereader, Sizes};
 use crate::sharing::Job;
 
 /// How often it looks whether a wait or a rest is over.
@@ -79,6 +79,7 @@ enum Event {
 pub struct Dispatcher<'a> {
     job: &'a Job,
     set_aside: &'a Queue,
+    rereader: &'a Rereader,
     sizes: Sizes,
     pool: Pool,
     standings: Standings,
@@ -135,7 +136,7 @@ pub struct Dispatcher<'a> {
 impl<'a> Dispatcher<'a> {
     /// Begins at `position`, after so many `spans_read`.
     pub fn new(
-        (job, set_aside, sizes): (&'a Job, &'a Queue, Sizes),
+        (job, set_aside, rereader, sizes): (&'a Job, &'a Queue, &'a Rereader, Sizes),
         (unused, pool): (Delivery, Pool),
         (position, spans_read, ledger): (Position, u64, Ledger),
     ) -> Self {
@@ -155,6 +156,7 @@ impl<'a> Dispatcher<'a> {
         Self {
             job,
             set_aside,
+            rereader,
             sizes,
             pool,
             standings: unused.client.standings.clone(),

@@ -10,7 +10,7 @@ use crate::otlp::backlog::Stretch;
 use crate::otlp::request::Request;
 use crate::otlp::set_aside::{self, Queue};
 use crate::position::Position;
-use crate::reading::{Reread, Sizes, Source, read_again};
+use crate::reading::{Reread, Rereader, Sizes, Source};
 use crate::trace::ExportedTrace;
 
 const WRITES_AT_ONCE: usize = 16;
@@ -55,6 +55,7 @@ impl Reading {
     /// Reads one batch from the first place that is claimed, and returns how many bytes of that it has kept.
     pub async fn advance(
         &mut self,
+        rereader: &Rereader,
         (source, position, sizes): (&Source, Position, Sizes),
     ) -> Result<Option<usize>, StoreError> {
         let rests = || self.claims.iter().filter_map(|it| it.rest.ok());
@@ -64,7 +65,7 @@ impl Reading {
         let end = alike.map(|it| it.end).fold(first.end, Ord::max);
         let source = source.as_selected_by(selection);
         let Reread { traces, goes_on_at, may_lack_pieces, has_gaps } =
-            read_again(&source, (first.start..end, position), sizes).await?;
+            rereader.read(&source, (first.start..end, position), sizes).await?;
         let reached = goes_on_at.unwrap_or(end);
         let mut of_tenants = BTreeMap::<_, Vec<_>>::new();
         traces.iter().for_each(|it| of_tenants.entry(&it.notes.tenant).or_default().push(it));

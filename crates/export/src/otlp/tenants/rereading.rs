@@ -119,10 +119,11 @@ impl Dispatcher<'_> {
             sizes.batch_bytes *= batches.clamp(1, BATCHES_MAX);
         }
         let (place, queue) = ((&self.job.source, self.position, sizes), self.set_aside);
+        let rereader = self.rereader;
         let read = async move {
             let (mut reading, began, mut bytes) =
                 (Reading { number, is_copying, claims }, Instant::now(), 0);
-            while let Some(further) = reading.advance(place).await? {
+            while let Some(further) = reading.advance(rereader, place).await? {
                 bytes += further;
                 if !is_copying || bytes >= COPY_BYTES || began.elapsed() > COPY_TIME {
                     break;
