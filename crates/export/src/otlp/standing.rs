@@ -55,6 +55,7 @@ pub struct Standings(Arc<Mutex<Table>>);
 struct Table {
     tenants: HashMap<Tenant, Standing>,
     accepted_at: Option<Instant>,
+    served_until: Option<Instant>,
     unreachable_at: Option<Instant>,
 }
 
@@ -66,6 +67,11 @@ impl Standings {
     /// When the backend has last accepted any request.
     pub fn accepted_at(&self) -> Option<Instant> {
         self.0.lock().unwrap().accepted_at
+    }
+
+    /// When the newest of the accepted requests began. A backend that is only busy has about answered all before that.
+    pub fn served_until(&self) -> Option<Instant> {
+        self.0.lock().unwrap().served_until
     }
 
     /// When the last attempt has found the backend unreachable, if it has.
@@ -112,6 +118,7 @@ impl Standings {
         let Some(reason) = outcome.failure() else {
             (standing.failures, standing.latency) = (0, time);
             (standing.accepted_at, table.accepted_at) = (Some(now), Some(now));
+            table.served_until = table.served_until.max(now.checked_sub(time));
             return;
         };
         (standing.failures, standing.last_failure) =

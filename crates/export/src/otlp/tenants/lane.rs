@@ -7,7 +7,7 @@ use etg_store::Checkpoint;
 use futures::future::AbortHandle;
 
 use super::parcel::Parcel;
-use super::pool::{Charge, Priority};
+use super::pool::{Charge, Pool, Priority};
 use super::trend::Trend;
 use crate::otlp::backlog::{Backlog, Stretch, backoff};
 use crate::otlp::in_flight::REQUESTS_MAX;
@@ -15,6 +15,8 @@ use crate::otlp::standing::{PROBE_BACKOFF_MAX, Standing};
 
 /// The traces of other tenants wait this long at most for one tenant's answer.
 pub const PATIENCE: Duration = Duration::from_secs(1);
+/// The whole backend may stall for this long, and then still answer all that it has got.
+const BACKEND_PATIENCE: Duration = Duration::from_secs(3);
 /// So many requests may be in flight before the first answer, or while none comes.
 const FIRST_WINDOW: usize = 4;
 /// After so many requests for new traces in a row of which none was accepted, further ones rest too.
@@ -29,7 +31,7 @@ pub struct Flight {
     pub began: Instant,
     pub is_new: bool,
     pub abort: AbortHandle,
-    pub _charge: Charge,
+    pub charge: Charge,
 }
 
 /// What becomes of a parcel of new traces now.
@@ -122,6 +124,22 @@ impl Lane {
         (silence > PATIENCE + 2 * standing.latency).then_some(silence)
     }
 
+    /// The numbers of its flights that may be ended, if it is silent. They are those which the backend has passed over, as it has
+    /// [served](crate::otlp::standing::Standings::served_until) far later ones, or all if their room `is_needed` by another tenant.
+    pub fn silent_flights(
+        &self,
+        standing: &Standing,
+        served_until: Option<Instant>,
+        is_needed: bool,
+    ) -> impl Iterator<Item = u64> + use<'_> {
+        let silence = self.silence(standing);
+        let must_yield = is_needed && (!standing.is_well() || silence > Some(BACKEND_PATIENCE));
+        let may_end = move |it: &Flight| {
+            silence.is_some() && (must_yield || served_until > Some(it.began + PATIENCE))
+        };
+        self.flights.iter().filter(move |it| may_end(it.1)).map(|it| *it.0)
+    }
+
     /// The claim of its next request on the pool.
     pub fn priority(&self) -> Priority {
         match (self.is_failing(), self.flights.is_empty()) {
@@ -141,23 +159,26 @@ impl Lane {
         window.saturating_sub(self.flights.values().filter(|it| it.is_new == is_new).count())
     }
 
-    /// What to do with its oldest waiting `parcel`, if the pool `has_room` for that or not.
-    pub fn admit(&self, parcel: &Parcel, standing: &Standing, has_room: bool) -> Admission {
-        let oldest = self.flights.values().find(|it| it.is_new).map(|it| it.began);
+    /// What to do with its oldest waiting `parcel`.
+    pub fn admit(&self, parcel: &Parcel, standing: &Standing, pool: &Pool) -> Admission {
+        let began = Vec::from_iter(self.flights.values().filter(|it| it.is_new).map(|it| it.began));
         // The pieces of a trace should arrive in order.
-        let is_in_turn = !parcel.continues_a_trace || oldest.is_none();
+        let is_in_turn = !parcel.continues_a_trace || began.is_empty();
+        let is_ready = is_in_turn && self.room(true, standing) > 0;
         if self.new_from > Some(Instant::now()) || !standing.pause().is_zero() {
             Admission::Owe
-        } else if has_room && is_in_turn && self.room(true, standing) > 0 {
+        } else if is_ready && pool.has_room(self.priority()) {
             Admission::Send
         } else if self.is_failing() {
             Admission::Owe
-        } else if is_in_turn && self.room(true, standing) > 0 && standing.is_prompt(PATIENCE) {
+        } else if is_ready && (standing.is_prompt(PATIENCE) || !pool.is_clogged()) {
             // The backend is busy as a whole, and one late answer does not put this tenant to blame.
             Admission::Wait
         } else {
-            // Without a flight of its own, it waits until silent ones of other tenants are ended.
-            let deadline = oldest.map_or(parcel.made_at + 3 * PATIENCE, |it| it + PATIENCE);
+            // Any answer makes room, so half of its flights must be late. Without one, it waits until silent ones of other tenants are ended.
+            let awaited = began.get(if is_in_turn { began.len() / 2 } else { 0 });
+            let deadline =
+                awaited.map_or(parcel.made_at + BACKEND_PATIENCE + PATIENCE, |&it| it + PATIENCE);
             if Instant::now() < deadline { Admission::Wait } else { Admission::Owe }
         }
     }
@@ -208,5 +229,40 @@ impl Lane {
         {
             self.new_from = Some(now + backoff(further, NEW_BACKOFF_MAX));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tenant that is well, and has had a request without an answer since `began`.
+    fn with_a_late_flight(pool: &Pool, began: Instant) -> (Lane, Standing) {
+        let (mut lane, mut standing) = (Lane::new(Checkpoint::default()), Standing::default());
+        let stretch = Stretch::put_off((Checkpoint::default()..Checkpoint::default(), 1), 0);
+        let (abort, mut charge) = (AbortHandle::new_pair().0, pool.charge(1_000, Priority::First));
+        charge.mark_late();
+        lane.flights.insert(1, Flight { stretch, began, is_new: true, abort, charge });
+        standing.accepted_at = Some(began);
+        (lane, standing)
+    }
+
+    #[test]
+    fn a_tenant_with_one_late_answer_waits_for_a_busy_backend_but_not_for_a_clogged_pool() {
+        let pool = Pool::within(512 << 20);
+        let (lane, standing) = with_a_late_flight(&pool, Instant::now() - 2 * PATIENCE);
+        let mut others = pool.charge(25 << 20, Priority::First);
+        assert!(pool.is_short());
+        assert!(matches!(lane.admit(&Parcel::empty(), &standing, &pool), Admission::Wait));
+        others.mark_late();
+        assert!(matches!(lane.admit(&Parcel::empty(), &standing, &pool), Admission::Owe));
+    }
+
+    #[test]
+    fn a_request_is_not_ended_while_the_backend_works_off_those_of_its_time() {
+        let began = Instant::now() - 2 * PATIENCE;
+        let (lane, standing) = with_a_late_flight(&Pool::within(512 << 20), began);
+        let ended = |later| lane.silent_flights(&standing, Some(began + later), false).count();
+        assert_eq!([ended(PATIENCE / 10), ended(PATIENCE * 3 / 2)], [0, 1]);
     }
 }

@@ -9,7 +9,7 @@
 //! ```
 //!
 //! The [`Dispatcher`] cuts each batch into a `parcel` for each tenant. The tenant's `lane` sends that at once if it has room. If the
-//! tenant is paused or failing, or its oldest request has had no answer for a second, the lane keeps only the parcel's place, and reads
+//! tenant is paused or failing, or half of its requests have had no answer for a second, the lane keeps only the parcel's place, and reads
 //! it again later (`rereading`). So the reading of new traces never waits long for one tenant, and a failing tenant costs neither memory nor writes.
 //!
 //! # Invariants
@@ -17,7 +17,7 @@
 //! 1. **Every span before [`Dispatcher::position`] is accepted, is set aside, or is in the [`Ledger`].** That also has the requests in
 //!    flight, so the checkpoint need not wait for an answer.
 //! 2. **No request and no copy has the traces of two tenants.**
-//! 3. The requests in flight fit into the `pool`. If that runs short, those of tenants that have fallen silent are ended.
+//! 3. The requests in flight fit into the `pool`. If late ones clog that, those of tenants that have fallen silent are ended.
 
 mod lane;
 mod ledger;
@@ -40,7 +40,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::sleep_until;
 use tracing::{info, warn};
 
-use self::lane::{Admission, Flight, Lane};
+use self::lane::{Admission, Flight, Lane, PATIENCE};
 pub use self::ledger::Ledger;
 use self::parcel::{Delivered, Parcel, by_tenant};
 pub use self::pool::Pool;
@@ -53,7 +53,7 @@ use super::in_flight::REQUESTS_MAX;
 use super::losses::BacklogLosses;
 use super::rejections::Rejections;
 use super::set_aside::Queue;
-use super::standing::Standings;
+use super::standing::{PROBE_BACKOFF_MAX, Standings};
 use crate::ExportError;
 use crate::position::Position;
 use crate::reading::{Batch, Batches, Ready, Rereader, Sizes};
@@ -106,6 +106,9 @@ pub struct Dispatcher<'a> {
     /// How many readings for sending it has begun, and when a failing tenant has last caused one.
     readings: u64,
     probed_at: Option<Instant>,
+    /// When a flight last had something accepted, and when it last took the backend to be back after an outage.
+    accepted_at: Option<Instant>,
+    recovered_at: Option<Instant>,
     tick_due: Instant,
     review_due: Instant,
     ledger_due: Instant,
@@ -174,6 +177,8 @@ impl<'a> Dispatcher<'a> {
             is_reading: [false; 2],
             readings: 0,
             probed_at: None,
+            accepted_at: None,
+            recovered_at: None,
             tick_due: now,
             ledger_due: now,
             review_due: now + REVIEW_INTERVAL,
@@ -294,7 +299,9 @@ impl<'a> Dispatcher<'a> {
             self.review_due = now + REVIEW_INTERVAL;
             self.review();
         }
-        if self.pool.is_short() {
+        let flights = self.lanes.values_mut().flat_map(|it| it.flights.values_mut());
+        flights.filter(|it| now - it.began > PATIENCE).for_each(|it| it.charge.mark_late());
+        if self.must_make_room() {
             self.end_silent_flights();
         }
         if self.is_resending && !self.is_reading[0] {
@@ -356,7 +363,7 @@ impl<'a> Dispatcher<'a> {
             loop {
                 let lane = self.lanes.get_mut(&tenant).expect("a lane stays while it has parcels");
                 let Some((parcel, _)) = lane.waiting.front() else { break };
-                let admission = lane.admit(parcel, &standing, self.pool.has_room(lane.priority()));
+                let admission = lane.admit(parcel, &standing, &self.pool);
                 if let Admission::Wait = admission {
                     self.waiting.insert(tenant);
                     break;
@@ -377,7 +384,7 @@ impl<'a> Dispatcher<'a> {
         // For a failing tenant, a request with new traces is only a probe.
         delivery.refusals_max = if is_new && lane.is_failing() { 1 } else { REFUSALS_IN_A_ROW_MAX };
         delivery.is_ending = self.has_ended;
-        let _charge = self.pool.charge(parcel.bytes, lane.priority());
+        let charge = self.pool.charge(parcel.bytes, lane.priority());
         let (flight, abort) = abortable(async move {
             let delivered = parcel.deliver(stretch, &mut delivery).await;
             Box::new((delivery, delivered))
@@ -385,7 +392,7 @@ impl<'a> Dispatcher<'a> {
         self.last_number += 1;
         let number = self.last_number;
         lane.flights
-            .insert(number, Flight { stretch, began: Instant::now(), is_new, abort, _charge });
+            .insert(number, Flight { stretch, began: Instant::now(), is_new, abort, charge });
         self.work
             .push(flight.map(move |it| Event::Answered(tenant, number, it.ok())).boxed_local());
     }
@@ -422,22 +429,41 @@ impl<'a> Dispatcher<'a> {
         if !flight.is_new && !lane.is_failing() {
             self.tick_due = Instant::now();
         }
+        if tally.accepted > 0 {
+            self.note_acceptance(was_failing);
+        }
     }
 
-    /// Ends the oldest flights of silent tenants until the pool has room, if that silence is their own or another tenant needs the room.
+    /// If a tenant that `was_failing` is the first to be accepted for a while, the whole backend may be back. All others are then
+    /// tried at once, which also lets them share their readings. Their own backoffs would spread them over half a minute.
+    fn note_acceptance(&mut self, was_failing: bool) {
+        let now = Instant::now();
+        let is_first = self.accepted_at.replace(now).is_none_or(|it| now - it > PATIENCE);
+        if was_failing
+            && is_first
+            && self.recovered_at.is_none_or(|it| now - it > PROBE_BACKOFF_MAX)
+        {
+            self.recovered_at = Some(now);
+            self.end_rests();
+        }
+    }
+
+    fn must_make_room(&self) -> bool {
+        self.pool.is_short() && self.pool.is_clogged()
+    }
+
+    /// Ends the oldest flights of silent tenants until the pool has room. The backend may yet take those, and then gets their spans twice.
     fn end_silent_flights(&mut self) {
-        let is_needed = self.waiting.iter().any(|it| self.lanes[it].priority() == Priority::First);
-        let accepted_at = self.standings.accepted_at();
+        let is_needed = self.waiting.iter().any(|it| self.lanes[it].priority() == Priority::First)
+            && !self.pool.has_room(Priority::First);
+        let served_until = self.standings.served_until();
         let mut silent = BTreeMap::new();
-        for (tenant, lane) in &self.lanes {
-            if !lane.flights.is_empty() && lane.silence(&self.standings.of(tenant)).is_some() {
-                let flights =
-                    lane.flights.iter().filter(|it| is_needed || accepted_at > Some(it.1.began));
-                silent.extend(flights.map(|it| (*it.0, tenant.clone())));
-            }
+        for (tenant, lane) in self.lanes.iter().filter(|it| !it.1.flights.is_empty()) {
+            let flights = lane.silent_flights(&self.standings.of(tenant), served_until, is_needed);
+            silent.extend(flights.map(|it| (it, tenant.clone())));
         }
         for (number, tenant) in silent {
-            if !self.pool.is_short() {
+            if !self.must_make_room() {
                 break;
             }
             let lane = self.lanes.get_mut(&tenant).expect("it was just found");

@@ -59,6 +59,17 @@ impl Parcel {
         Self { traces, bytes, body, continues_a_trace: false, made_at: Instant::now() }
     }
 
+    #[cfg(test)]
+    pub fn empty() -> Self {
+        Self {
+            traces: Vec::new(),
+            bytes: 0,
+            body: None,
+            continues_a_trace: false,
+            made_at: Instant::now(),
+        }
+    }
+
     /// Cuts one tenant's consecutive `traces` into parcels that are no larger than a batch may be.
     pub fn cut(traces: Vec<ExportedTrace>, sizes: Sizes) -> Vec<Self> {
         let (mut traces, mut parcels) = (traces.into_iter().peekable(), Vec::new());

@@ -30,6 +30,8 @@ pub struct Pool {
 #[derive(Default)]
 struct Used {
     bytes: AtomicUsize,
+    /// Those of the requests that are [late](Charge::mark_late).
+    late_bytes: AtomicUsize,
     probes: AtomicUsize,
 }
 
@@ -38,6 +40,7 @@ pub struct Charge {
     used: Arc<Used>,
     bytes: usize,
     priority: Priority,
+    is_late: bool,
 }
 
 impl Pool {
@@ -58,7 +61,12 @@ impl Pool {
         }
     }
 
-    /// Whether requests that hang should give way.
+    /// Whether late requests take much of it. If it is short without that, the backend as a whole is the limit, and no tenant is to blame.
+    pub fn is_clogged(&self) -> bool {
+        self.used.late_bytes.load(Relaxed) >= self.bytes / 4
+    }
+
+    /// Whether only a tenant's first request has room.
     pub fn is_short(&self) -> bool {
         self.used.bytes.load(Relaxed) >= self.bytes / 4 * 3
     }
@@ -74,12 +82,22 @@ impl Pool {
         let bytes = REQUEST_BYTES + 3 * request_bytes;
         self.used.bytes.fetch_add(bytes, Relaxed);
         self.used.probes.fetch_add(usize::from(priority == Priority::Probe), Relaxed);
-        Charge { used: self.used.clone(), bytes, priority }
+        Charge { used: self.used.clone(), bytes, priority, is_late: false }
+    }
+}
+
+impl Charge {
+    /// Its request has had no answer for longer than other tenants can wait.
+    pub fn mark_late(&mut self) {
+        if !std::mem::replace(&mut self.is_late, true) {
+            self.used.late_bytes.fetch_add(self.bytes, Relaxed);
+        }
     }
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        self.used.late_bytes.fetch_sub(if self.is_late { self.bytes } else { 0 }, Relaxed);
         self.used.bytes.fetch_sub(self.bytes, Relaxed);
         self.used.probes.fetch_sub(usize::from(self.priority == Priority::Probe), Relaxed);
     }
