@@ -31,6 +31,8 @@ pub struct Backend {
 #[derive(Default)]
 pub struct Received {
     traces: HashMap<TraceId, Trace>,
+    /// Policies keep healthy traces too. They then count neither here nor among the [traces](Self::traces).
+    pub has_policies: bool,
     pub spans: u64,
     pub repeated_spans: u64,
     pub requests: u64,
@@ -41,6 +43,7 @@ struct Trace {
     /// Of each of its spans.
     hashes: Vec<u64>,
     is_marked: bool,
+    counts: bool,
     last_at: Instant,
 }
 
@@ -49,6 +52,7 @@ struct Trace {
 struct Piece {
     spans: Vec<Digest>,
     is_marked: bool,
+    has_error: bool,
 }
 
 impl Backend {
@@ -83,6 +87,7 @@ pub fn take(received: &Mutex<Received>, message: &[u8], at: Instant) -> Result<(
         let piece = pieces.entry(span.trace_id).or_default();
         piece.spans.push(span.digest());
         piece.is_marked |= is_marked;
+        piece.has_error |= span.is_error;
     })?;
     let mut received = received.lock().unwrap();
     received.requests += 1;
@@ -92,22 +97,29 @@ pub fn take(received: &Mutex<Received>, message: &[u8], at: Instant) -> Result<(
 
 impl Received {
     fn add(&mut self, id: TraceId, piece: Piece, at: Instant) {
-        let empty =
-            Trace { digest: Digest::default(), hashes: Vec::new(), is_marked: false, last_at: at };
+        let empty = Trace {
+            digest: Digest::default(),
+            hashes: Vec::new(),
+            is_marked: false,
+            counts: false,
+            last_at: at,
+        };
         let trace = self.traces.entry(id).or_insert(empty);
         let known = HashSet::from_iter(trace.hashes.iter().copied());
+        let counted = if trace.counts { trace.digest.spans } else { 0 };
         trace.is_marked |= piece.is_marked;
+        trace.counts |= piece.has_error || !self.has_policies;
         trace.hashes.reserve(piece.spans.len());
         for span in piece.spans {
             if known.contains(&span.sum_of_hashes) {
                 self.repeated_spans += 1;
                 continue;
             }
-            self.spans += 1;
             trace.digest.add(span);
             trace.hashes.push(span.sum_of_hashes);
             trace.last_at = trace.last_at.max(at);
         }
+        self.spans += if trace.counts { trace.digest.spans - counted } else { 0 };
     }
 
     /// Each trace as of its last new span.
@@ -116,10 +128,14 @@ impl Received {
             let at = trace.last_at.saturating_duration_since(opening);
             Printed { trace_id, digest: trace.digest, at, ..Printed::default() }
         };
-        self.traces.iter().map(printed).collect()
+        self.traces.iter().filter(|it| it.1.counts).map(printed).collect()
     }
 
     pub fn marked(&self) -> Vec<TraceId> {
-        self.traces.iter().filter(|(_, trace)| trace.is_marked).map(|(&id, _)| id).collect()
+        self.traces
+            .iter()
+            .filter(|(_, trace)| trace.is_marked && trace.counts)
+            .map(|(&id, _)| id)
+            .collect()
     }
 }
