@@ -1,0 +1,56 @@
+# From deciding to the backend
+
+**The problem.** After a lost zone, 450,000 held rows are released within seconds, and the exporter fell 7 s behind the finished windows. Error traces also waited behind giants and sampled traces, and an export by tenants took several times the CPU of version 15.
+
+**The method.** The output of `target-zone-lost`, `-large` and `-flood` at 2M spans/s was recorded with the time of each write. It was played back into the lab's long-tailed bucket, with one exporter and the lab's backend.
+The machine had 32 cores and a load of 60 to 140, and each figure is one run. So differences of a tenth mean nothing.
+
+## The exporter's limit
+
+6.3 million spans in 484 parts were all there at the start. The rates are those of the wave's windows, whose parts have 20 MB in 30 pages.
+
+| Exporter | Spans a second | All parts |
+|---|---|---|
+| Before | 600,000 to 690,000 | About 14 s |
+| Before, with 32 parts ahead in place of 8, at the highest load | 410,000 to 520,000 | 16.7 s |
+| **Accepted batches are dropped at once, and a part's sections are fetched together** | 730,000 to 770,000 | 13.1 s |
+| The same with 16 pages cut at once in place of 6 | 570,000 to 720,000 | 13.2 s |
+| And with 128 MB of batches | 770,000 to 820,000 | 12.3 s |
+| 16 parts ahead | 670,000 to 690,000 | 12.8 s |
+
+**We guessed that one of these bounds was the limit, and none is.** So all stay as they were. No thread was busy for over a quarter of the time, and the lab's backend took one core.
+The exporter took 5.7 µs a span, of which two fifths were in the kernel, or 4 cores at this rate. On a machine so busy, each of its hand-overs between threads waits for a core.
+Beyond that lie the 32 requests of 1,140 spans, which allow 1.2 million spans a second at 30 ms. More takes `--shares`.
+
+An incident outputs 300,000 spans a second. A wave is released oldest first, so the longest wait does not grow while the exporter does twice that.
+
+What did stop it is in [KE8](bugs/ke8-exporter-stands-still.md).
+
+**The ordinary path.** In the flood, a part's traces were at the backend 0.2 s after it and all earlier parts were stored, 0.4 s at p90 and 0.7 s at most. That is half a poll of 50 ms, a round trip for the part and one for its pages, the slowest of 15 shards, and the backend's 30 ms.
+A window's plan costs another round trip if the reader had waited for the window before. Asking sooner would cost requests, so it was left.
+
+## Giants at the exporter
+
+A trace's pieces arrive in order, so a job of 200,000 spans took 60 requests in a row. In `target-large`, other traces waited 9.7 s at the store and 13.3 s at the backend.
+
+| Option | Judgement |
+|---|---|
+| Send the pieces side by side | The quickest for the giant too, but its spans would arrive out of order |
+| Keep the pieces in memory or in a file, and read on | On paper. It needs 280 MB or a disk, and a second way to handle refusals |
+| **Put all but three pieces into the backlog** | Chosen. The checkpoint, retention and refusals already work for that. It costs a second reading of the part |
+
+In the playback, no part then waited over 1.0 s for the backend. An export by tenants still waits for each piece.
+
+## Tenants
+
+1.2 million spans of 311 tenants went over HTTP to a mock that takes 170,000 a second. [The bug](bugs/tn1-tenants-beside-a-busy-backend.md) has the causes.
+
+| The mock | Version 15 | Before | Parked readers alone | With the new rules |
+|---|---|---|---|---|
+| Answers in order | 7 s of CPU | 8 s | | 8 s |
+| Answers one in 300 late | 8 s, and done after 51 s | 34 s, done after 30 s, 161 spans twice | 17 s, 30 spans twice | 9 s, done after 15 s, none twice |
+| Gives 503 for 12 s at first | 8 s | 53 s | 28 s | 26 s |
+
+Version 15 stops reading during an outage. This one must read on, as a later trace may be of a tenant that is accepted, so it reads everything at least twice.
+
+A rule that allows for the backend's usual latency was dropped on paper. If only a slow tenant has traffic, it would pace the reading, and a later trace of another would never be reached.
