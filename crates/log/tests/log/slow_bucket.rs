@@ -4,13 +4,16 @@ use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
 
-use etg_log::{AppendError, AppendLimits, Log, Request};
+use bytes::Bytes;
+use etg_core::ConnectionId;
+use etg_log::{AppendError, AppendLimits, Compression, Log, Request};
 use futures::future::{join_all, select};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{Bucket, Fate};
 use crate::calls::{Receivers, keep_cutting};
-use crate::common::{in_memory, plain};
+use crate::common::{contents, in_memory, plain};
 
 /// The time between two requests in milliseconds, and the spans of each: a busy, a light and a sporadic load.
 const LOADS: [(u64, usize); 4] = [(50, 1000), (50, 1), (410, 1), (4_130, 1)];
@@ -38,7 +41,7 @@ async fn send(
         sleep(Duration::from_millis(number * gap_millis)).await;
         let sent = began.elapsed();
         // A new connection each time, so that no sender seems to wait for its last answer.
-        let connection = etg_core::ConnectionId(number as u32);
+        let connection = ConnectionId(number as u32);
         let outcome = receiver.append(Request { spans, connection, ..plain("a") }).await;
         (sent, began.elapsed() - sent, outcome)
     };
@@ -112,5 +115,36 @@ async fn a_bucket_that_hangs_makes_it_refuse_within_two_seconds() {
                 "{load:?} from {onset:?}, sent at {sent:?}: {outcome:?} after {took:?}"
             );
         }
+    }
+}
+
+/// A Collector sends 200,000 spans a second in requests of 800 kB, with ten in flight, and a proxy 150,000. So some batches are being
+/// uploaded when the bucket turns slow.
+#[tokio::test(start_paused = true)]
+async fn no_request_of_a_busy_receiver_times_out_when_the_bucket_turns_slow() {
+    for onset in (0..6).map(|it| Duration::from_millis(2_000 + 90 * it)) {
+        let ((log, objects), began) = (in_memory().await, Instant::now());
+        let bucket = Bucket::over(&objects, move |_, _| {
+            Fate::after(Duration::from_millis(if began.elapsed() < onset { 30 } else { 1_030 }))
+        });
+        let limits = AppendLimits { queued_bytes_max: 200 << 20, ..AppendLimits::default() };
+        let uploading = Log::new(bucket.uploading_at(90e6));
+        let receiver = Receivers::new().start_with(&uploading, 0, limits).await;
+        let send = async |(connection, spans, gap_millis, in_flight): (u32, usize, u64, usize)| {
+            let (body, places) = (Bytes::from(vec![0; 100 * spans]), Semaphore::new(in_flight));
+            let request = async |number: u64| {
+                sleep(Duration::from_millis(number * gap_millis)).await;
+                let _place = places.acquire().await;
+                let (sent, connection) = (Instant::now(), ConnectionId(connection));
+                let request = Request::new(body.clone(), Compression::None, body.len());
+                receiver.append(Request { spans, connection, ..request }).await.unwrap();
+                sent.elapsed()
+            };
+            join_all((0..4_000 / gap_millis).map(request)).await
+        };
+        let waits = join_all([(0, 8192, 40, 10), (1, 3000, 20, 200)].map(send)).await.concat();
+        let longest = waits.iter().max().unwrap();
+        assert!(*longest < Duration::from_secs(4), "from {onset:?}: {longest:?}");
+        assert_eq!(contents(&log).await[0].len(), waits.len());
     }
 }
