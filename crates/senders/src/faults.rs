@@ -6,6 +6,7 @@ use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::backoff::{BACKOFF_MILLIS_FIRST, Backoff};
+use super::delays::Onset;
 use super::losses::Loss;
 use super::outages::{OutageKind, Outages};
 use super::progress::Return;
@@ -278,6 +279,17 @@ impl Faults {
                 (known.during.end, known.cause) = (known.during.end.max(during.end), cause);
             }
             Err(place) => self.recent.insert(place, Fault { during, cause }),
+        }
+    }
+
+    /// Records a fault that has come while traces were waiting for a sender's queue. The wait for a stall or a slow write overlaps with that.
+    pub fn record_behind_queue(&mut self, during: Range<LogicalTime>, cause: Cause) {
+        match cause {
+            Cause::Stall(millis) => self.earlier.add_stall(during, millis, Onset::BehindQueue),
+            Cause::SlowWrite(millis, at_millis) => {
+                self.earlier.add_slow_write(during, (millis, at_millis), Onset::BehindQueue);
+            }
+            cause => self.record(during, cause),
         }
     }
 

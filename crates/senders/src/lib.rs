@@ -28,6 +28,7 @@
 
 mod awaiting;
 mod backoff;
+mod delays;
 mod faults;
 mod losses;
 mod model;

@@ -23,9 +23,8 @@ use etg_stream::{LogicalTime, Moment, StreamId};
 use serde::{Deserialize, Serialize};
 
 use super::awaiting::{Failures, Terms};
-use super::backoff::{
-    BACKOFF_MILLIS_FIRST, Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS,
-};
+use super::backoff::{Backoff, FAILOVER_MILLIS, LOSS_MILLIS_MIN, SENDER_TIMEOUT_MILLIS};
+use super::delays::Onset;
 use super::faults::{Break, Cause, Failure, Fault, Faults, How, LastBreak, Refusals, StreamsAway};
 use super::losses::Loss;
 use super::outages::{Culprit, Outage, OutageKind, Outages};
@@ -39,10 +38,6 @@ const STUCK_FAILURES_MAX: usize = 32;
 const OPEN_SILENCES_MAX: usize = 64;
 /// A request is awaited while it times out at so many lost receivers in a row, which takes 101 s. Traces of that time are marked anyway.
 const LOST_IN_A_ROW_MAX: usize = 4;
-/// Once a slow write is done, a sender's next request has entered within this time.
-const NEXT_REQUEST_MILLIS: u64 = 500;
-/// No sender gives a request up this soon. So a write that is late by less delays the requests behind it by no more than its own lateness.
-const BRIEF_WRITE_MILLIS_MAX: u64 = 2_000;
 /// Faults that end less far apart have ended together.
 const SAME_END_MILLIS: u64 = 2_000;
 /// Two checks at HAProxy's default interval take up to 4 s.
@@ -258,20 +253,9 @@ impl Derived<'_> {
     fn add(&mut self, during: Range<LogicalTime>, cause: &Cause) {
         let Range { start, end } = during;
         match *cause {
-            Cause::Stall(millis) => {
-                let end = end.plus(Backoff::Tcp.catch_up_millis(millis));
-                self.outages.record(OutageKind::Stall, start..end);
-            }
+            Cause::Stall(millis) => self.outages.add_stall(during, millis, Onset::WithoutQueue),
             Cause::SlowWrite(millis, at_millis) => {
-                // A sender that has cancelled its request rests before it goes on with those behind it.
-                let rest_millis = if millis >= LOSS_MILLIS_MIN { BACKOFF_MILLIS_FIRST } else { 0 };
-                let outage = Outage::new(
-                    OutageKind::Stall,
-                    start..end.plus(rest_millis + NEXT_REQUEST_MILLIS),
-                );
-                let delay_millis = (millis < BRIEF_WRITE_MILLIS_MAX).then_some(millis);
-                self.outages.add(Outage { delay_millis, ..outage });
-                self.hold_requests_up(during, millis, at_millis);
+                self.outages.add_slow_write(during, (millis, at_millis), Onset::WithoutQueue);
             }
             Cause::Failure(ref failure) => self.add_failure(during, failure),
             Cause::Refusals(refusals) => self.add_refusals(during, refusals),
@@ -319,15 +303,6 @@ impl Derived<'_> {
         self.outages.mark(during.start..retried_by);
         if how == How::Failed {
             self.outages.record(OutageKind::Sender, during.end..retried_by);
-        }
-    }
-
-    /// Requests were held up for so many `millis`, up to the time `at_millis` on a wall clock.
-    fn hold_requests_up(&mut self, during: Range<LogicalTime>, millis: u64, at_millis: u64) {
-        if millis >= LOSS_MILLIS_MIN {
-            let ended = Moment { time: during.end, at_millis };
-            let during = during.start..during.end.plus(SENDER_TIMEOUT_MILLIS);
-            self.outages.record_loss(Loss::new(during, ended, false));
         }
     }
 
@@ -497,7 +472,7 @@ impl Derived<'_> {
             let end = during.end.plus(FAILOVER_MILLIS).plus(self.reach_millis);
             let outage = Outage::new(OutageKind::Stall, during.start..end);
             self.outages.add(Outage { delay_millis: Some(FAILOVER_MILLIS), ..outage });
-            self.hold_requests_up(during, millis, ended_at_millis);
+            self.outages.hold_requests_up(during, millis, ended_at_millis);
         }
     }
 

@@ -87,8 +87,8 @@ pub enum OutageKind {
     /// A sender had delivered only what was due by its start, and had the rest in a queue. Whatever falls due later, also by a
     /// stall or a total outage, waits until its end. Each cut that finds the queue records one.
     Queue,
-    /// A steady sender was late or silent. The span enters by the outage's end. That allows for the sender's queue, so a
-    /// [`Self::Queue`] does not add to it.
+    /// A steady sender was late or silent, or requests were slow while a sender had a queue. The span enters by the outage's end, or
+    /// else is still in a queue. So a [`Self::Queue`] does not add to it.
     Sender,
 }
 
@@ -353,6 +353,11 @@ impl Outages {
     pub fn failing_over_since(&self, time: LogicalTime, reach_millis: u64) -> Option<LogicalTime> {
         let mut leaving = self.of(&[OutageKind::Failover, OutageKind::Absence]);
         Some(leaving.find(|it| time <= it.over_at(reach_millis))?.during.start)
+    }
+
+    /// When the first of the outages of senders began for which traces still wait at `time`.
+    pub fn awaiting_senders_since(&self, time: LogicalTime) -> Option<LogicalTime> {
+        Some(self.of(&[OutageKind::Sender]).find(|it| time <= it.during.end)?.during.start)
     }
 
     /// The time by which senders have delivered a span that was `due` by then, if a full log has refused it since.

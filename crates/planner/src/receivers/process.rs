@@ -210,6 +210,7 @@ impl Process {
         report: ReceiverReport,
         cut: u64,
         times: CutTimes,
+        is_queue_recorded: bool,
         faults: &mut Faults,
     ) -> Option<Moment> {
         if self.report.is_some_and(|last| report.uptime_millis <= last.uptime_millis) {
@@ -222,7 +223,7 @@ impl Process {
         let last_report = self.report.replace(report);
         let had_break = is_refusing || new_fault_millis >= ReceiverReport::SILENCE_MILLIS_MAX;
         let recovered_at = report.started_at + report.last_fault.until_millis;
-        self.record_delays(&report, !had_break, times, faults);
+        self.record_delays(&report, (!had_break, is_queue_recorded), times, faults);
         let count = report.refused_requests.saturating_sub(last.refused_requests);
         let has_refused = count > 0 && (new_fault_millis > 0 || is_refusing);
         let is_overloaded = has_refused && was_accepting && !had_break;
@@ -324,22 +325,23 @@ impl Process {
     fn record_delays(
         &self,
         report: &ReceiverReport,
-        is_well: bool,
+        (is_well, is_queue_recorded): (bool, bool),
         times: CutTimes,
         faults: &mut Faults,
     ) {
+        let record = if is_queue_recorded { Faults::record_behind_queue } else { Faults::record };
         if let Delay { until_millis, millis } = report.last_stall
             && until_millis > self.saved.uptime_millis
             && let millis @ 1.. = millis.saturating_sub(unseen_millis(report, until_millis))
         {
-            faults.record(self.confirmed..times.answered, Cause::Stall(millis));
+            record(faults, self.confirmed..times.answered, Cause::Stall(millis));
         }
         if let Delay { until_millis, millis } = report.last_slow_write
             && until_millis > self.saved.uptime_millis
             && is_well
         {
             let cause = Cause::SlowWrite(millis, report.started_at + until_millis);
-            faults.record(self.confirmed..times.answered, cause);
+            record(faults, self.confirmed..times.answered, cause);
         }
     }
 

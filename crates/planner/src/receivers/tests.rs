@@ -1,5 +1,6 @@
 //! Receivers as the planner sees them, with a cut every 400 ms and a reach of 6 s.
 
+mod queues;
 mod retries;
 
 use etg_core::{Delay, LogRoom, ReceiverState};
