@@ -174,6 +174,9 @@ pub enum SenderFact {
     },
     /// A Collector's connection has ended, and the Collector had no part in that.
     Broken(SenderAddress, ConnectionId),
+    /// The receiver was holding time back by so many milliseconds for senders' queues, when it noted the [`Self::Late`] and
+    /// [`Self::Behind`] that follow.
+    HeldBack(u32),
 }
 
 /// A connection of a *forwarder*, which is a sender that calls itself a Collector, or that is no SDK and carries several resources.
@@ -230,6 +233,7 @@ impl SenderFact {
             | Self::Broken(..)
             | Self::CutShort(..)
             | Self::Rejected(_)
+            | Self::HeldBack(_)
             | Self::Behind { .. } => Vec::new(),
             fact => vec![fact],
         }

@@ -150,7 +150,7 @@ impl SteadySenders {
         reach_millis: u64,
     ) -> bool {
         let entered = &block.entered;
-        let late = Vec::from_iter(facts_in(block).filter_map(|it| self.lateness(it, block)));
+        let late = self.late_beyond_queues(block, cuts);
         self.remember(block);
         let mut has_changed = self.record_worst(late, entered, cuts, reach_millis);
         let faults = &mut cuts.faults;
@@ -208,6 +208,26 @@ impl SteadySenders {
         self.unheard.record_heard(entered.end, faults) || has_changed
     }
 
+    /// What was found late in `block`, unless a receiver has reported as long a queue, for which traces wait anyway.
+    fn late_beyond_queues(&self, block: &BlockEntry, cuts: &Cuts) -> Vec<Lateness> {
+        let Range { start, end } = block.entered;
+        let recorded_millis = cuts.outages.queued_millis(start);
+        // While writes are slow, a request can come seconds after its block's start. Only its receiver knows the queue of that moment.
+        let queued_millis_max =
+            if recorded_millis > 0 { recorded_millis + end.since(start) } else { 0 };
+        let (mut queued_millis, mut late) = (recorded_millis, Vec::new());
+        for fact in facts_in(block) {
+            if let SenderFact::HeldBack(millis) = fact {
+                let awaited_millis =
+                    u64::from(millis).saturating_sub(cuts.receivers.overtaken_queue_millis());
+                queued_millis = awaited_millis.clamp(recorded_millis, queued_millis_max);
+            }
+            let lateness = self.lateness(fact, block);
+            late.extend(lateness.filter(|it| it.millis > queued_millis + QUEUE_MARGIN_MILLIS));
+        }
+        late
+    }
+
     /// Records the worst of what was found `late` in a block that has `entered` then. Returns whether there was any.
     fn record_worst(
         &mut self,
@@ -216,14 +236,12 @@ impl SteadySenders {
         cuts: &mut Cuts,
         reach_millis: u64,
     ) -> bool {
-        // Traces wait for it anyway if it is due to a receiver's fault, or if a receiver has reported it as a queue.
-        // But a queue that is beyond doubt can outlast the wait for that fault.
+        // Traces wait for it anyway if it is due to a receiver's fault. But a queue that is beyond doubt can outlast the wait for that fault.
         let is_explained = |&Lateness { millis, is_queue, .. }: &Lateness| {
             let logical_millis =
                 cuts.outages.stops.logical_millis(millis, entered.start, entered.end);
             !is_queue
                 && cuts.outages.awaits_retries_at(entered.end.minus(logical_millis), reach_millis)
-                || millis <= cuts.outages.queued_millis(entered.start) + QUEUE_MARGIN_MILLIS
         };
         late.retain(|it| !is_explained(it));
         let worst = late.into_iter().reduce(|a, b| Lateness {
@@ -488,6 +506,29 @@ mod tests {
             }
             assert_eq!(senders.late_millis(LogicalTime(130_000)).is_some(), is_late);
         }
+    }
+
+    /// Cuts have recorded a queue that is 30 s long at 100 s. Writes are slow, so a block has entered within 5 s from then.
+    #[test]
+    #[allow(clippy::disallowed_methods, reason = "any instant will do")]
+    fn a_sender_is_not_late_by_the_queue_for_which_its_receiver_was_holding_time_back() {
+        let is_late = |held_millis: &[u32], millis| {
+            let (mut senders, mut cuts) =
+                (SteadySenders::default(), Cuts::resume(None, std::time::Instant::now()));
+            cuts.faults.record_queue(LogicalTime(70_000)..LogicalTime(102_000));
+            cuts.derive_outages(SenderModel::default(), REACH_MILLIS);
+            let behind = Notice::Sender(SenderFact::Behind { millis, gap_millis: 100 });
+            let mut block = block_with((105, 0, behind));
+            block.entered.start = LogicalTime(100_000);
+            let held = held_millis.iter().map(|&it| Notice::Sender(SenderFact::HeldBack(it)));
+            block.indexed.notices.splice(..0, held);
+            senders.add(&block, &mut cuts, &SenderEvidence::default(), REACH_MILLIS)
+        };
+        assert!(!is_late(&[33_000], 33_500));
+        assert!(is_late(&[], 33_500), "its receiver is of an earlier release");
+        assert!(is_late(&[31_000], 33_500), "it is later than the sender with the queue");
+        assert!(is_late(&[33_000, 0], 33_500), "that queue has ended");
+        assert!(is_late(&[50_000], 50_000), "no report has told of that queue");
     }
 
     fn silent(id: u32) -> Notice {

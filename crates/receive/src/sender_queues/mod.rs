@@ -345,9 +345,14 @@ impl SenderQueues {
         self.state.lock().unwrap().saturation.on_trouble(Instant::now());
     }
 
+    /// By how much the last look has held time back.
+    pub fn held_back(&self) -> Duration {
+        self.state.lock().unwrap().held_back
+    }
+
     /// Whether the last look has held time back for a queue.
     pub fn has_queue(&self) -> bool {
-        millis(self.state.lock().unwrap().held_back) >= GROWTH_MILLIS_MIN
+        millis(self.held_back()) >= GROWTH_MILLIS_MIN
     }
 
     /// Whether a request may lately have failed at this receiver.
