@@ -138,7 +138,8 @@ pub const SCENARIOS: &[Scenario] = &[
         "target-sale for 120 s, and after 40 s each request to the bucket takes a second more, for a minute",
         |setup| {
             let target = target(setup, calm);
-            let wait_max = Duration::from_secs(25);
+            // With ten requests in flight and answers after 2 s, the largest Collectors fall 49 s behind. A reach comes on top.
+            let wait_max = Duration::from_secs(60);
             target.fault = Some(Fault::SlowBucket);
             target.recovery = Recovery { lasts: SLOW_BUCKET_LASTS, wait_max };
             setup.seconds = 120;
