@@ -3,16 +3,19 @@
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use etg_core::{ConnectionId, Notice, ResourceId};
-use etg_log::{AppendLimits, Log, Request, Rescue, SlotDamage};
-use futures::TryStreamExt;
+use etg_log::{AppendLimits, Compression, Log, Request, Rescue, SlotDamage};
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
-use tokio::time::{Instant, sleep};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::bucket::{Bucket, Fate, Verb};
+use crate::calls::Receivers;
 use crate::common::{contents, in_memory, plain};
 
 /// How many segments a minute of requests makes, which come every 50 ms on new connections, each with so many `spans`.
@@ -102,6 +105,38 @@ async fn a_blocked_collector_gets_all_ten_requests_into_each_write_whatever_thei
         let round = began.elapsed() / 100;
         assert!(round < Duration::from_millis(write_millis + 20), "{round:?}");
     }
+}
+
+/// The longest lag of a Collector that gets so many spans a second for 20 s, and how many objects the log then has. It sends 8,192 spans in
+/// 800 kB, and takes 30 to 60 ms to make each request. The bucket answers after 55 ms, and a connection moves 40 MB/s.
+async fn on_a_slow_machine(spans_a_second: u32) -> (Duration, usize) {
+    let (_, objects) = in_memory().await;
+    let bucket = Bucket::over(&objects, |_, _| Fate::after(Duration::from_millis(55)));
+    let limits = AppendLimits { queued_bytes_max: 200 << 20, ..AppendLimits::default() };
+    let log = Log::new(bucket.uploading_at(40e6));
+    let receiver = Receivers::new().start_with(&log, 0, limits).await;
+    receiver.append(plain("first")).await.unwrap();
+    let (body, places, began) = (Bytes::from(vec![0; 800_000]), Semaphore::new(10), Instant::now());
+    let send = async |number: u32| {
+        let due = began + Duration::from_secs(8192) * number / spans_a_second;
+        sleep_until(due).await;
+        let _place = places.acquire().await;
+        sleep(Duration::from_millis(30 + u64::from(number) * 7 % 31)).await;
+        let request = Request::new(body.clone(), Compression::None, body.len());
+        let connection = ConnectionId(1);
+        receiver.append(Request { spans: 8192, connection, ..request }).await.unwrap();
+        due.elapsed()
+    };
+    let lags = join_all((0..20 * spans_a_second / 8192).map(send)).await;
+    (lags.into_iter().max().unwrap(), objects.list(Some(&"segments".into())).count().await)
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_collector_that_is_throttled_gets_further_writes() {
+    let (_, objects) = on_a_slow_machine(180_000).await;
+    assert!(objects <= 110, "it keeps up, and has made {objects} objects");
+    let (lag, _) = on_a_slow_machine(240_000).await;
+    assert!(lag < Duration::from_secs(1), "{lag:?}");
 }
 
 /// Appends the numbers up to `count`, one every 250 ms. A segment takes 300 ms, the first upload `slow_millis`, and others
