@@ -34,6 +34,9 @@ pub struct TableCheckpoint {
     pub unknown_before: (LogicalTime, WindowId),
     /// The healthy traces of those windows whose answers are in no part yet.
     pub looks: Vec<Look>,
+    /// Hashes of the kinds of span that have had a look, by the time of that.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub strata: Vec<(LogicalTime, Vec<u64>)>,
     /// Some healthy traces that still lack an answer, as the assembler encodes them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub followed: Vec<u8>,

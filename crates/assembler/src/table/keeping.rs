@@ -25,7 +25,7 @@ use super::examining::{Due, Request};
 use super::indexes::Additions;
 use super::pasts::PastLookup;
 use super::rows::Kept;
-use super::search::for_each_posting;
+use super::search::{describe, for_each_posting};
 use super::wanted::Wanted;
 use super::{Table, table_of};
 use crate::sorter::SpillError;
@@ -158,7 +158,9 @@ impl<'a> Table<'a> {
         _ = self.indexes.find(self.assembler, index.clone(), keys, note).await?;
         let mut readable = BTreeMap::new();
         for blocks in Vec::from_iter(posted).chunks(BLOCKS_AT_ONCE) {
-            for (block, entry) in self.describe(plan, &blocks.iter().copied().collect()).await? {
+            for (block, entry) in
+                describe(self.assembler, plan, &blocks.iter().copied().collect()).await?
+            {
                 let is_recent = entry.entered.end >= table_of(plan).searches_from;
                 if is_recent && !self.gaps.has_lost(&entry.indexed.block) {
                     readable.insert(block, entry.entered);

@@ -282,11 +282,12 @@ impl KeySink<'_, '_> {
         (KeyList(traces), is_old): (KeyList, bool),
         with_row: &mut Vec<TraceKey>,
     ) -> Result<(), SpillError> {
-        let Table { assembler, rows, unowned, next, picker, listed, spans, indexes, .. } =
+        let Table { assembler, rows, unowned, next, picker, rare, listed, spans, indexes, .. } =
             self.table;
         let (listed, is_ahead) =
             (listed.get_mut(&block).expect("it was asked about"), unowned.contains_key(&block));
         for &(key, entries) in &traces {
+            rare.note_listed(key, listed.entry.entered.end);
             if rows.may_have(key) {
                 with_row.push(key);
                 picker.passes_over(key);

@@ -3,7 +3,8 @@
 //! Under heavy traffic the [random sample](super::sampling) can miss every trace in which some peer, caller or consumer
 //! has sent its span, and would then confirm its silence. So the sample is also stratified: for each service, kind and name
 //! of span, one [`Example`] is looked at in every hour in which there is any. Its spans are found through the postings a
-//! reach after it was listed, and once more after the hold if it lacked a parent.
+//! reach after it was listed, and once more after the hold if it lacked a parent. Until the first look the trace is *watched*, so
+//! that most of them are [gathered](super::looking) at no cost.
 //!
 //! The same makes up for what the random sample has lost in a fault: the traces that it could not pull, and those that an
 //! earlier table was following.
@@ -16,13 +17,19 @@
 //!   An example that finds no turn is dropped, and its stratum is taken up with a later one.
 //! - A [`Look`] stays until its answers are on their way into a part, or its blocks are gone. Checkpoints have the looks that
 //!   are left and the sample's [unexamined](super::sampling::Unexamined) picks, and a new table takes the examples of the later blocks again. So no takeover or failed pull loses one.
+//! - Under heavy traffic, checkpoints also have the strata that have had their example. Otherwise each new shard would begin with a
+//!   burst of looks at blocks that are no longer open.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use etg_core::{Look, Plan, WindowId};
+use etg_core::{BlockEntry, Look, Plan, WindowId};
 use etg_index::Example;
 use etg_span::{Fingerprint, TraceKey};
+use etg_store::TableCheckpoint;
 use etg_stream::LogicalTime;
+use etg_table::BlockId;
+
+use super::wanted::Wanted;
 
 const REMEMBERED_MILLIS: u64 = 3_600_000;
 /// Token buckets allow one example a second in each shard, and one every 16 s in each group.
@@ -35,6 +42,8 @@ const GROUP_WEIGHT: u64 = 4;
 /// No more traces than this wait to be looked at, or are looked at together.
 const WAITING_MAX: usize = 1_024;
 const BATCH_LENGTH_MAX: usize = 64;
+/// A checkpoint has no more strata than this. Those that were met first are the common ones.
+const SAVED_STRATA_MAX: usize = 1_024;
 /// Traces of the random sample are taken only while fewer than this wait, which leaves room for examples.
 const MISSED_MAX: usize = WAITING_MAX / 4;
 
@@ -65,6 +74,10 @@ pub struct RareTraces {
     groups: BTreeMap<u32, LogicalTime>,
     /// The looks that have not ended.
     waiting: BTreeSet<Look>,
+    /// The examples whose first look has not begun, each with the time by which its newest listed span had entered.
+    watched: BTreeMap<TraceKey, LogicalTime>,
+    /// What the owned blocks have of those, until it is handed on.
+    pub owned: Wanted,
     /// The traces of the newest examples. Collectors that are told to expect them need not open their records again.
     pub unannounced: Vec<Fingerprint>,
     /// Some of them are under way, and when the last batch began.
@@ -119,6 +132,23 @@ impl RareTraces {
             self.unannounced.push(example.key().fingerprint());
             let due = entered.plus(self.reach_millis);
             self.waiting.insert(Look { due, key: example.key().0, is_first: true });
+            self.watched.insert(example.key(), entered);
+        }
+    }
+
+    /// Notes that a block which had `entered` by this time has spans of the trace with `key`.
+    #[inline]
+    pub fn note_listed(&mut self, key: TraceKey, entered: LogicalTime) {
+        if let Some(newest) = self.watched.get_mut(&key) {
+            *newest = entered.max(*newest);
+        }
+    }
+
+    /// Notes that a window owns `block`, which has spans of the trace with `key`.
+    #[inline]
+    pub fn note_owned(&mut self, key: TraceKey, block: BlockId, entry: &BlockEntry) {
+        if self.watched.contains_key(&key) && self.owned.keys() < WAITING_MAX {
+            self.owned.add(block, entry, [key]);
         }
     }
 
@@ -135,14 +165,35 @@ impl RareTraces {
     }
 
     /// Takes over the `looks` of a checkpoint.
-    pub fn resume(&mut self, looks: impl IntoIterator<Item = Look>) {
+    fn resume(&mut self, looks: impl IntoIterator<Item = Look>) {
         self.waiting.extend(looks.into_iter().take(WAITING_MAX.saturating_sub(self.waiting.len())));
     }
 
+    /// For a checkpoint: the strata that have had an example, by the minute in which that was.
+    pub fn strata(&self) -> Vec<(LogicalTime, Vec<u64>)> {
+        const MINUTE_MILLIS: u64 = 60_000;
+        let mut all = Vec::from_iter(self.taken_at.iter().map(|(&stratum, at)| (at.0, stratum)));
+        all.sort_unstable();
+        all.truncate(SAVED_STRATA_MAX);
+        let minutes = all.chunk_by(|a, b| a.0 / MINUTE_MILLIS == b.0 / MINUTE_MILLIS);
+        minutes.map(|it| (LogicalTime(it[0].0), it.iter().map(|it| it.1).collect())).collect()
+    }
+
+    /// Takes over the [`Self::strata`] of `checkpoint`, and its looks at the traces that are its own.
+    pub fn inherit(&mut self, checkpoint: &TableCheckpoint, is_own: impl Fn(TraceKey) -> bool) {
+        self.resume(checkpoint.looks.iter().copied().filter(|it| is_own(TraceKey(it.key))));
+        for (at, strata) in &checkpoint.strata {
+            self.taken_at.extend(strata.iter().map(|&it| (it, *at)));
+        }
+    }
+
     /// For a standby, which takes no looks: keeps those that a table would have if it were rebuilt from `checkpoint`.
-    pub fn follow(&mut self, checkpoint: &etg_store::TableCheckpoint) {
+    pub fn follow(&mut self, checkpoint: &TableCheckpoint) {
         self.waiting.retain(|it| it.due > checkpoint.saved_until);
         self.resume(checkpoint.looks.iter().copied());
+        let keys = BTreeSet::from_iter(self.waiting.iter().map(|it| TraceKey(it.key)));
+        self.watched.retain(|key, _| keys.contains(key));
+        self.owned = Wanted::default();
     }
 
     /// The looks for a checkpoint: those that have not ended, and one for each of the sample's `unexamined` traces.
@@ -157,7 +208,9 @@ impl RareTraces {
 
     /// The looks to begin now. Each lookup of postings may read from the store, so they are gathered for half a reach.
     /// They give way to windows that are behind, as after a takeover, if their postings last long enough.
-    pub fn next_batch(&mut self) -> Vec<Look> {
+    ///
+    /// If it is given the time at which the oldest `unowned` block had entered, a look waits for up to a reach until its spans are owned.
+    pub fn next_batch(&mut self, unowned: Option<LogicalTime>) -> Vec<Look> {
         let lasts =
             |it: &Look| it.due.plus(self.lookback_millis) > self.busy_until.plus(self.reach_millis);
         let gives_way = self.now < self.busy_until && self.waiting.first().is_some_and(lasts);
@@ -165,7 +218,13 @@ impl RareTraces {
             return Vec::new();
         }
         let due = self.waiting.iter().take_while(|it| it.due <= self.now);
-        let batch = Vec::from_iter(due.take(BATCH_LENGTH_MAX).copied());
+        let is_ready = |look: &&Look| {
+            let newest = self.watched.get(&TraceKey(look.key));
+            newest.zip(unowned).is_none_or(|(&newest, unowned)| newest < unowned)
+                || look.due.plus(self.reach_millis) <= self.now
+        };
+        let batch = Vec::from_iter(due.filter(is_ready).take(BATCH_LENGTH_MAX).copied());
+        batch.iter().for_each(|it| _ = self.watched.remove(&TraceKey(it.key)));
         if !batch.is_empty() {
             self.looked_at = self.now;
         }
@@ -183,6 +242,7 @@ impl RareTraces {
             Outcome::Orphan | Outcome::Done => None,
         };
         if self.waiting.remove(&look) {
+            self.watched.remove(&TraceKey(look.key));
             self.waiting.extend(next);
         }
     }
@@ -199,6 +259,33 @@ mod tests {
         [8, 20, 40, 200].into_iter().for_each(assert_a_turn_is_left_by);
     }
 
+    #[test]
+    fn a_look_waits_for_up_to_a_reach_until_its_spans_are_owned() {
+        let mut rare = RareTraces { is_on: true, reach_millis: 6_000, ..RareTraces::default() };
+        for (name, newest) in [(1, 0), (2, 2_000), (3, 8_000)] {
+            let key = TraceKey(name.into());
+            rare.offer(Example::new(Operation { kind: 2, name }, key), LogicalTime(0));
+            rare.note_listed(key, LogicalTime(newest));
+        }
+        for (now, key) in [(6_000, 1), (9_000, 2), (12_000, 3)] {
+            rare.now = LogicalTime(now);
+            let batch = rare.next_batch(Some(LogicalTime(now - 5_500)));
+            assert_eq!(Vec::from_iter(batch.iter().map(|it| it.key)), [key]);
+            rare.end(batch[0], Outcome::Done);
+        }
+    }
+
+    #[test]
+    fn a_new_table_looks_only_at_the_strata_that_its_predecessor_had_not_taken() {
+        let example = |name: u32| Example::new(Operation { kind: 2, name }, TraceKey(name.into()));
+        let [mut old, mut new] =
+            [(); 2].map(|()| RareTraces { is_on: true, ..RareTraces::default() });
+        (1..4).for_each(|name| old.offer(example(name), old.now));
+        new.inherit(&TableCheckpoint { strata: old.strata(), ..Default::default() }, |_| true);
+        (1..5).for_each(|name| new.offer(example(name), new.now));
+        assert_eq!(Vec::from_iter(new.next_batch(None).iter().map(|it| it.key)), [4]);
+    }
+
     fn assert_a_turn_is_left_by(groups: u32) {
         let (mut rare, mut names, mut taken) =
             (RareTraces { is_on: true, ..RareTraces::default() }, 0.., 0);
@@ -207,7 +294,7 @@ mod tests {
             for (kind, name) in (0..800).map(|n| (n % groups) as u8).zip(&mut names) {
                 rare.offer(Example::new(Operation { kind, name }, TraceKey(name.into())), rare.now);
             }
-            for look in rare.next_batch() {
+            for look in rare.next_batch(None) {
                 rare.end(look, Outcome::Done);
                 taken += 1;
             }
@@ -217,6 +304,6 @@ mod tests {
             Example::new(Operation { kind: u8::MAX, name: 0 }, TraceKey(u64::MAX)),
             rare.now,
         );
-        assert_eq!(Vec::from_iter(rare.next_batch().iter().map(|it| it.key)), [u64::MAX]);
+        assert_eq!(Vec::from_iter(rare.next_batch(None).iter().map(|it| it.key)), [u64::MAX]);
     }
 }

@@ -110,13 +110,13 @@ impl<'a> Table<'a> {
         let rows_saved = RowsSaved { at: checkpoint.saved_until, ..RowsSaved::default() };
         let table_bytes = limits.table_bytes / assembler.tables.count().max(1);
         let mut rare = RareTraces::default();
-        rare.resume(std::mem::take(&mut checkpoint.looks));
+        rare.inherit(&checkpoint, |_| true);
+        checkpoint.looks.clear();
         let indexes = Indexes::new(folder, checkpoint, stored_below, table_bytes);
         let earlier = table.earlier_sharding.filter(|_| !has_checkpoint && !is_damaged);
         let earlier = watchdog.during(checkpoints_of(store, earlier, (shard, plan.shards))).await?;
-        let inherited = earlier.iter().flat_map(|it| &it.1.looks).copied();
-        let is_own = |key| TraceKey(key).shard(table.sharding.count) == shard.index();
-        rare.resume(inherited.filter(|it| is_own(it.key)));
+        let is_own = |key: TraceKey| key.shard(table.sharding.count) == shard.index();
+        earlier.iter().for_each(|it| rare.inherit(&it.1, is_own));
         let (rows, listed, unowned, origins, unsearched, touched) = Default::default();
         Ok(Self {
             assembler,

@@ -13,6 +13,7 @@ use etg_lsm::{FileIndex, page_records};
 use etg_rpc::protocol::CallError;
 use etg_span::{Shard, TraceKey};
 use etg_store::{KeyRange, SortedFile, TableCheckpoint};
+use etg_stream::LogicalTime;
 use etg_table::IndexKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -44,6 +45,7 @@ pub struct Saver<'a> {
     pub rows: RowsSaved,
     /// The looks that were left after that window.
     pub looks: Vec<Look>,
+    pub strata: Vec<(LogicalTime, Vec<u64>)>,
     pub followed: Followed,
 }
 
@@ -79,6 +81,7 @@ impl Saver<'_> {
             )
         };
         let pulls_from = Some(self.rows.pulls_from).filter(|_| self.rows.epoch == epoch);
+        let sampled_records_from = self.earlier.sampled_records_from();
         let expired_from = table_of(self.earlier).expired_postings.kept_from();
         let mut next = TableCheckpoint {
             version: etg_core::Version::NEWEST,
@@ -89,14 +92,12 @@ impl Saver<'_> {
                 .unwrap_or(self.earlier.first_plan_needed)
                 .max(postings_from),
             records_from: table_of(self.earlier).records_from.max(previous.records_from),
-            sampled_records_from: self
-                .earlier
-                .sampled_records_from()
-                .max(previous.sampled_records_from),
+            sampled_records_from: sampled_records_from.max(previous.sampled_records_from),
             rows_from: table_of(self.earlier).pending_from.max(previous.rows_from),
             pulls_from: pulls_from.unwrap_or_default().max(previous.pulls_from),
             unknown_before,
             looks: self.looks.clone(),
+            strata: self.strata.clone(),
             followed: self.followed.encode(),
             files: Vec::new(),
         };

@@ -63,13 +63,20 @@ impl Node for Link {
         let request = encode(&call);
         assert!(request.len() <= limits_of(*to).request_bytes, "the server would refuse this call");
         sim.note((from, to, &request));
-        let blocks = match &call {
-            Call::ListKeys(list) => list.blocks.len(),
-            Call::ListEntries(list) => list.blocks.len(),
-            _ => 0,
+        let (blocks, purpose) = match &call {
+            Call::ListKeys(list) => (list.blocks.len(), None),
+            Call::ListEntries(list) => (list.blocks.len(), None),
+            Call::Pull(pull) => (pull.slices.len(), Some(pull.purpose)),
+            _ => (0, None),
         };
-        let record =
-            CallRecord { at: sim.now(), from: *from, to: *to, kind: CallKind::of(&call), blocks };
+        let record = CallRecord {
+            at: sim.now(),
+            from: *from,
+            to: *to,
+            kind: CallKind::of(&call),
+            blocks,
+            purpose,
+        };
         sim.state().record.calls.push(record);
         self.route.maybe_duplicate(&request);
         let (sender, receiver) = oneshot::channel();

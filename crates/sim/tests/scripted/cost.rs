@@ -10,18 +10,23 @@ use etg_sim::{Script, SdkSpan};
 use crate::hold::{failed_root, timeout};
 
 /// The default reach, hold and lookback.
-fn with_defaults(script: Script) -> Script {
+pub fn with_defaults(script: Script) -> Script {
     script.nodes(2, 2).reach_seconds(6.0).hold_seconds(60.0).lookback_seconds(300.0)
 }
 
 /// Adds the `trace` that begins at each time, so many times a second for so many seconds.
-fn steadily(script: Script, rate: u32, length: u32, trace: impl Fn(f64) -> Vec<SdkSpan>) -> Script {
+pub fn steadily(
+    script: Script,
+    rate: u32,
+    length: u32,
+    trace: impl Fn(f64) -> Vec<SdkSpan>,
+) -> Script {
     let times = (0..rate * length).map(|number| f64::from(number) / f64::from(rate));
     times.fold(script, |script, at| script.sdk_trace(&trace(at)))
 }
 
 /// A timeout whose callee runs on for 15 s.
-fn overrun(at: f64) -> Vec<SdkSpan> {
+pub fn overrun(at: f64) -> Vec<SdkSpan> {
     [timeout(at), vec![SdkSpan::new(Server).child_of(1).enters(1, at + 15.0)]].concat()
 }
 

@@ -1,0 +1,58 @@
+//! When spans are pulled, and what for.
+
+use std::ops::Range;
+
+use etg_rpc::protocol::Purpose;
+use etg_sim::Fault::Crash;
+use etg_sim::Host::Collector;
+use etg_sim::Role::Server;
+use etg_sim::{CallKind, CallRecord, Record, Script, SdkSpan};
+
+use crate::cost::{steadily, with_defaults};
+use crate::hold::failed_root;
+
+fn calls_during(record: &Record, during: Range<f64>) -> impl Iterator<Item = &CallRecord> {
+    record.calls.iter().filter(move |it| during.contains(&it.at.as_secs_f64()))
+}
+
+/// So many healthy traces a second, for so many seconds, that the sample misses most. None has a rare span.
+fn crowd(rate: u32, length: u32) -> Script {
+    let healthy = |at: f64| vec![SdkSpan::new(Server).enters(0, (at * 2.0).floor() / 2.0)];
+    steadily(with_defaults(Script::files(2)).nodes(1, 1).true_clocks(), rate, length, healthy)
+}
+
+/// How many blocks are pulled for looks in each of these periods.
+fn blocks_looked_at<const N: usize>(record: &Record, periods: [Range<f64>; N]) -> [usize; N] {
+    periods.map(|during| {
+        let looks = calls_during(record, during).filter(|it| it.purpose == Some(Purpose::Look));
+        looks.map(|it| it.blocks).sum()
+    })
+}
+
+#[test]
+fn the_spans_of_a_rare_trace_are_pulled_once_as_each_is_owned() {
+    let rare =
+        [SdkSpan::new(Server).enters(1, 10.0), SdkSpan::new(Server).child_of(0).enters(1, 14.0)];
+    let record = crowd(400, 25).sdk_trace(&rare).ends_at(40.0).check();
+    let periods = [0.0..16.0, 16.0..18.0, 18.0..20.0, 20.0..22.0, 22.0..40.0];
+    assert_eq!(blocks_looked_at(&record, periods), [0, 1, 0, 1, 0]);
+}
+
+#[test]
+fn spans_are_still_pulled_beside_the_keys_after_a_collector_of_a_log_is_lost() {
+    let script = with_defaults(Script::receivers(2)).nodes(2, 1);
+    let script = steadily(script, 20, 40, |at| vec![failed_root(at)]);
+    for lost_at in [20.0, 20.1, 20.2, 20.3] {
+        let record = script.clone().fault(lost_at.., Crash(Collector(0))).check();
+        let of_step = |it: &&CallRecord| {
+            matches!(it.kind, CallKind::Entries) || it.purpose == Some(Purpose::Owned)
+        };
+        let calls = Vec::from_iter(calls_during(&record, 24.0..34.0).filter(of_step));
+        // A step's rounds of calls are milliseconds apart.
+        let steps = calls.chunk_by(|a, b| (b.at - a.at).as_millis() < 100);
+        let has_late_pull = |step: &&[&CallRecord]| {
+            step.iter().any(|it| it.kind == CallKind::Pull && it.at > step[0].at)
+        };
+        assert_eq!(steps.filter(has_late_pull).count(), 0);
+    }
+}
