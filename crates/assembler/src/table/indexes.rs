@@ -25,6 +25,7 @@ use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::page_cache::PageCache;
+use super::record_copies::RecordCopies;
 use crate::Assembler;
 use crate::sorter::SpillError;
 
@@ -32,6 +33,8 @@ use crate::sorter::SpillError;
 const READ_BYTES: usize = 256 << 10;
 const GAP_PAGES_MAX: usize = 8;
 const READS_AT_ONCE_MAX: usize = 64;
+/// Copies of stored records take up to the memory for the indexes of files divided by this, on top of that.
+const COPIES_DIVISOR: usize = 2;
 /// No checkpoint has this number.
 const NO_CHECKPOINT: u64 = u64::MAX;
 
@@ -62,6 +65,7 @@ pub struct Indexes {
     index_bytes: AtomicUsize,
     spilled: SpilledIndexes,
     pages: Mutex<PageCache>,
+    copies: Mutex<RecordCopies<File>>,
     /// Set once a stored file was found damaged or missing: the number of the checkpoint that is to blame.
     pub damaged_in: OnceLock<u64>,
 }
@@ -194,8 +198,8 @@ impl Indexes {
             arena,
             local,
         });
-        let (index_bytes_max, index_bytes, spilled, pages, damaged_in) = Default::default();
-        Self { folder, state, index_bytes_max, index_bytes, spilled, pages, damaged_in }
+        let (index_bytes_max, index_bytes, spilled, pages, copies, damaged_in) = Default::default();
+        Self { folder, state, index_bytes_max, index_bytes, spilled, pages, copies, damaged_in }
     }
 
     /// Sets the memory for the indexes of files, and for local files.
@@ -212,13 +216,15 @@ impl Indexes {
                 None => kept_bytes += bytes,
             }
         }
+        self.copies.lock().unwrap().set_memory(index_bytes / COPIES_DIVISOR);
         self.index_bytes_max.store(index_bytes, Relaxed);
         self.index_bytes.store(kept_bytes, Relaxed);
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        self.index_bytes.load(Relaxed) + self.state.lock().unwrap().arena.bytes()
+        let copied_bytes = self.copies.lock().unwrap().bytes();
+        self.index_bytes.load(Relaxed) + copied_bytes + self.state.lock().unwrap().arena.bytes()
     }
 
     /// What is saved, as a summary without rows. `listed_below` follows the last window that has listed a block.
@@ -261,6 +267,14 @@ impl Indexes {
             self.spill(file, &index);
         } else if file.index.set(index).is_ok() {
             self.index_bytes.fetch_add(bytes, Relaxed);
+        }
+    }
+
+    /// Keeps the `bytes` of a `file` that was just stored, if it has records and there is room.
+    pub fn keep_copy(&self, file: &Arc<File>, bytes: &[u8]) {
+        if file.about.kind == IndexKind::Records {
+            let pages = Bytes::copy_from_slice(&bytes[..file.about.index.start as usize]);
+            self.copies.lock().unwrap().insert(file, file.about.windows.end, pages);
         }
     }
 
@@ -474,6 +488,10 @@ impl Indexes {
     }
 
     pub async fn read(&self, file: &File, bytes: Range<u32>) -> Result<Bytes, CallError> {
+        let copy = self.copies.lock().unwrap().get(file).cloned();
+        if let Some(pages) = copy.filter(|it| bytes.end as usize <= it.len()) {
+            return Ok(pages.slice(bytes.start as usize..bytes.end as usize));
+        }
         let folder = match &file.place {
             Place::Local(start) => {
                 let (extent, mut read) = (

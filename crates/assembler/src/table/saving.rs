@@ -284,6 +284,7 @@ impl Saver<'_> {
             |(about, bytes, index)| async move {
                 let file =
                     File::new(SortedFile { written_for: number, level, ..about }, Place::Stored);
+                self.indexes.keep_copy(&file, &bytes);
                 self.indexes.folder.create(&file.about, bytes.into()).await?;
                 self.indexes.keep_index(&file, Arc::new(index));
                 Ok(file)

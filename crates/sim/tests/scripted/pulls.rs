@@ -8,7 +8,7 @@ use etg_sim::Host::Collector;
 use etg_sim::Role::Server;
 use etg_sim::{CallKind, CallRecord, Record, Script, SdkSpan};
 
-use crate::cost::{steadily, with_defaults};
+use crate::cost::{overrun, steadily, with_defaults};
 use crate::hold::failed_root;
 
 fn calls_during(record: &Record, during: Range<f64>) -> impl Iterator<Item = &CallRecord> {
@@ -55,4 +55,11 @@ fn spans_are_still_pulled_beside_the_keys_after_a_collector_of_a_log_is_lost() {
         };
         assert_eq!(steps.filter(has_late_pull).count(), 0);
     }
+}
+
+#[test]
+fn no_step_reads_the_store_for_the_snapshot_of_a_held_trace_whose_callee_comes() {
+    let record = steadily(with_defaults(Script::files(2)), 20, 10, overrun).true_clocks().check();
+    let reads = record.table_reads.iter().filter(|it| (21.0..31.0).contains(&it.as_secs_f64()));
+    assert_eq!(reads.count(), 0, "{:?}", record.table_reads);
 }
