@@ -63,3 +63,17 @@ fn no_step_reads_the_store_for_the_snapshot_of_a_held_trace_whose_callee_comes()
     let reads = record.table_reads.iter().filter(|it| (21.0..31.0).contains(&it.as_secs_f64()));
     assert_eq!(reads.count(), 0, "{:?}", record.table_reads);
 }
+
+/// The assembler has the memory for replies that one of 512 MB has.
+#[test]
+fn a_step_asks_a_hundred_collectors_for_their_keys_at_once() {
+    const STREAMS: usize = 300;
+    let script = with_defaults(Script::files(STREAMS)).nodes(100, 1).true_clocks();
+    let script = script.layout(|it| it.assemblers[0].replies_bytes = 7 << 20);
+    let script =
+        (0..STREAMS).fold(script, |it, n| it.sdk_trace(&[SdkSpan::new(Server).enters(n, 5.0)]));
+    let record = script.check();
+    let calls = Vec::from_iter(record.calls_of(CallKind::Entries, 5.0..10.0).map(|it| it.at));
+    let most_at_once = calls.chunk_by(|a, b| a == b).map(<[_]>::len).max();
+    assert!(most_at_once > Some(50), "{most_at_once:?} of {} calls", calls.len());
+}
