@@ -6,6 +6,7 @@
 mod collectors;
 mod copies;
 mod exclusion;
+mod hints;
 mod lost_source;
 mod peers;
 mod placement;

@@ -26,6 +26,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use etg_source::{Change, SourceError};
+use etg_span::Fingerprint;
 use futures::future::join_all;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures::{FutureExt, StreamExt};
@@ -33,6 +34,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
+use super::hints::Hints;
 use crate::protocol::{Answer, Call, CallError, CopyId, Health, Node};
 use crate::slowest::Slowest;
 use crate::standing::{STARVED_PERCENT, Starvation};
@@ -82,6 +84,7 @@ pub struct Peers {
     /// A moving average of how long nodes take to give a first sign of life.
     latency: Mutex<Duration>,
     slowest_call: Slowest,
+    hints: Hints,
     /// The caller's own.
     watchdog: Arc<Watchdog>,
     states: Mutex<Vec<NodeState>>,
@@ -220,6 +223,7 @@ impl Peers {
             new_reasons: Throttle::new(4 + nodes.len(), NEW_REASON_INTERVAL),
             latency: Mutex::default(),
             slowest_call: Slowest::default(),
+            hints: Hints::new(nodes.len()),
             watchdog: Arc::default(),
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
@@ -578,10 +582,20 @@ impl Peers {
         }
     }
 
-    /// Makes `call` to every node that is no suspect. Nothing may depend on its arrival.
-    pub async fn hint(&self, call: Call) {
-        let nodes = (0..self.count()).filter(|&node| !self.is_suspect(node));
-        join_all(nodes.map(|node| timeout(HINT_TIMEOUT, self.call(node, call.clone())))).await;
+    /// Notes that every collector is to [expect](Call::Expect) these `traces`. Only speed may depend on it.
+    pub fn hint(&self, traces: impl Iterator<Item = Fingerprint>) {
+        self.hints.add(traces);
+    }
+
+    /// Sends each collector that is no suspect the [hints](Self::hint) that it lacks.
+    pub async fn deliver_hints(&self) {
+        let deliver = |node| {
+            self.hints.deliver(node, move |traces| {
+                let call = timeout(HINT_TIMEOUT, self.call(node, Call::Expect(traces)));
+                call.map(|answer| matches!(answer, Ok(Ok(_))))
+            })
+        };
+        join_all((0..self.count()).filter(|&node| !self.is_suspect(node)).map(deliver)).await;
     }
 
     /// Tells every node that this assembler is shutting down.
