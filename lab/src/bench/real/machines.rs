@@ -67,7 +67,8 @@ impl Machines {
 
     /// Where this machine's backend listens. The copies of an exporter must all name the same address.
     pub fn backend_address(&self) -> SocketAddr {
-        SocketAddr::new(LOOPBACK.ip(), if self.is_spread() { BACKEND_PORT } else { 0 })
+        let has_own_loopback = self.me.is_some_and(|it| !it.is_loopback());
+        SocketAddr::new(LOOPBACK.ip(), if has_own_loopback { BACKEND_PORT } else { 0 })
     }
 
     /// The addresses of all shards of the bucket, and that of this machine's.
