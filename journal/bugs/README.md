@@ -760,3 +760,8 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | UE1 | [After a reload of HAProxy, a lost machine makes SDKs drop their spans](ue1-reloaded-balancer.md) | fixed |
 |  | [A test restarts a node whose predecessor still holds the port](ci1-killed-node-still-holds-its-port.md) | fixed |
 |  | [The search for a file's last record breaks a collector's budget](last-record-read-outside-the-budget.md) | fixed |
+| KE8 | [The exporter stands still behind one slow answer or one slow save](ke8-exporter-stands-still.md) | fixed |
+| SQ1 | [While writes are slow, no trace is released until the queues are gone](sq1-slow-writes-add-to-a-queue.md) | fixed |
+| SQ2 | [While writes are slow, a queue counts as a late sender too](sq2-queue-counts-as-lateness.md) | fixed |
+| SQ3 | [When the bucket turns slow, requests of a busy receiver time out](sq3-uploads-outlast-the-timeout.md) | fixed |
+| TN1 | [Beside a busy backend, `--tenant-header` takes several times the CPU, and sends spans twice](tn1-tenants-beside-a-busy-backend.md) | partly fixed |

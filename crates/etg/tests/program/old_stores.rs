@@ -610,7 +610,24 @@ fn a_webhook_that_was_told_of_an_incident_is_told_only_of_its_end() {
     });
 }
 
+/// An alert that was last sent four hours ago is rightly sent again, so the age of the frozen store must not count.
+fn date_alerts_to_now(world: &World) {
+    let file = fs::read_dir(world.path("store/notifications")).unwrap().next().unwrap().unwrap();
+    let name = file.file_name().into_string().unwrap();
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    with_store(world, async |store| {
+        let mut ledger: serde_json::Value = store.ledger(&name).await.unwrap().unwrap();
+        let alerts = ledger["told"].as_object_mut().unwrap().values_mut();
+        let times = Vec::from_iter(alerts.filter_map(|it| it.get_mut("sent_at")));
+        if !times.is_empty() {
+            times.into_iter().for_each(|it| *it = now.into());
+            store.write_ledger(&name, &ledger).await.unwrap();
+        }
+    });
+}
+
 fn is_told_only_of_the_end(world: &World) {
+    date_alerts_to_now(world);
     // A ledger's name covers the webhook's port, so the test takes that port on a loopback address of its own.
     let host = format!("127.{}.{}.1", fastrand::u8(1..), fastrand::u8(..));
     let ledger = fs::read_dir(world.path("store/notifications")).unwrap().next().unwrap();
