@@ -1043,10 +1043,11 @@ plant repair-ignores-the-listed-marks is_repaired_without_the_saved_tables \
 file=assembler/src/table/outputs.rs
 plant traces-that-seem-whole-take-nothing a_trace_that_seems_whole_takes \
     'is_stored || !was_overlooked(it)' 'it'
-plant sampled-outputs-are-looked-up-one-by-one 'fail_within_the_lookback_cost_no_request fail_after_the_lookback_cost_no_request' \
+plant sampled-outputs-are-looked-up-one-by-one 'fail_after_the_lookback_cost_no_request resent_traces_cost_no that_outgrow_their_drop' \
     'length.min(batch.len())' '1'
-file=assembler/src/table/deciding.rs plant vetoes-are-looked-up-one-by-one old_traces_beside_a_drop_policy \
-    'self.find_vetoed(window.plan, batch).await?' 'self.find_vetoed(window.plan, &mut batch[..1]).await?'
+plant spans-of-the-lookback-are-taken-one-by-one fail_within_the_lookback_cost_no_request 'length.min(batch.len())' '1'
+plant spans-of-the-lookback-are-taken-one-by-one '' 'row.pulled.has(it) || ahead.contains(&it)' 'false'
+file=assembler/src/table/policies.rs plant vetoes-are-forgotten old_traces_beside_a_drop_policy 'vetoed.contains(&it.id)' 'false'
 file=assembler/src/table/taking.rs
 plant a-list-serves-traces-that-it-lacks assemblers_with_different_batches \
     'list.traces.contains_key(&it.id)' 'true'
@@ -1182,12 +1183,14 @@ plant a-kept-trace-is-never-old keeping::a_trace_whose_start_has_left \
     'is_requested && kept.row.class() == Class::Sampled' 'false'
 plant a-request-lapses-at-a-failure no_policy_drops_a_kept_trace \
     'if is_requested { TraceNotes::of_requested() } else { verdict }' 'verdict'
-file=assembler/src/table/outputs.rs plant only-the-lookback-is-resent 'are_resent_from_the_store a_kept_trace_that_fails_has_had resent_traces_cost_no' \
+file=assembler/src/table/outputs.rs plant only-the-lookback-is-resent 'are_resent_from_the_store a_kept_trace_that_fails_has_had' \
     'has_left_lookback(it, table_of(plan))' 'false'
 file=assembler/src/table/examining.rs
 plant unsent-spans-count-as-exported sends_just_what_the_limit_has_left_out 'self.has_unsent_spans' 'false'
 plant repeated-spans-are-charged is_charged_only_for_its_new_spans \
     'findings.spans.saturating_sub(self.repeated_spans)' 'findings.spans'
+file=assembler/src/table/sparing.rs plant a-drop-is-final when_it_outgrows_its_drop \
+    'panel.can_veto()' 'false'
 file=assembler/src/table/links.rs plant links-are-followed-at-the-release the_links_of_a_held_trace \
     'kept.row.as_pending().is_some()' 'false'
 file=assembler/src/table/links.rs plant all-links-are-followed no_more_than_128_links \
@@ -1196,6 +1199,6 @@ file=assembler/src/table/examining.rs plant a-link-alone-is-kept a_trace_that_is
     'findings.spans > 0' 'true'
 file=assembler/src/table/keeping.rs
 plant a-resent-trace-lacks-what-is-ahead a_trace_is_resent_whole_just_after \
-    'is_resent && !past.lacks(it)' 'false'
+    '!past.lacks(it)' 'false'
 file=planner/src/table.rs plant the-lookback-passes-a-waiting-request the_lookback_stands_still \
     'errors_sent.min(self.requests.oldest_came_at())' 'errors_sent'

@@ -1,6 +1,6 @@
 # CN7. A trace that outgrows a `drop` is never judged again
 
-**Status:** fixed for sampled traces, and open for error traces
+**Status:** fixed
 
 **Found by** an independent check of the clients and connectors.
 
@@ -16,4 +16,20 @@
 
 **The first form did nothing (FA1).** It changed only the policies' answer, and its test asked only them. The assembler recorded a veto without asking, so an independent check of the fix still saw 0 of 20. A vetoed trace now gets the record of an undecided one too. The simulator's `a_trace_is_judged_again_when_it_outgrows_a_drop` goes through the assembler.
 
-**What remains.** An error trace is judged once, when it is output. If a `drop` matches then, exporters leave it out, also when a late span undoes that. The store has it, and `etg keep` sends it. `export::routing::an_error_trace_that_outgrows_its_drop_is_exported` is a known failure. The fix would be to judge it again at each late record, and resend it as for `etg keep`. That was not tried.
+## Error traces
+
+An error trace was judged once, when it was output. If a `drop` matched then, exporters left it out for good.
+
+**Fix.** If all the `drop` policies that match can be undone, the trace's record has the evidence of that verdict, and each renewal repeats it. A late span that changes an answer has the whole trace pulled, from the store too, and judged again.
+If nothing drops it then, it is resent as for `etg keep`, but with its own verdict and within `--export-limit` (`assembler/src/table/sparing.rs`).
+
+| Option | Judgement, on paper |
+|---|---|
+| Judge again at every late record | It needs no new record. But a session with a heartbeat would be assembled after each beat, while error traces wait |
+| Have the part ask the leader to keep the trace, as for links | The least code. But the trace would escape the limit, and name a request that nobody has made |
+| Add up the evidence of the late spans alone | A copy would count twice towards `max_spans`, and the trace must be pulled for the resending anyway |
+| **Keep the evidence, and let it decide whether to judge again** | Chosen |
+
+**Cost.** Some tens of bytes in the records of such a trace. Each further verdict counts in its policy's matches, and the trace still counts as dropped, and also as resent. A trace that was dropped under version 15, or whose policies have been replaced and have left the lookback, stays dropped.
+
+**Tests.** `export::routing::an_error_trace_that_outgrows_its_drop_is_exported`, and the scripts `keeping::an_error_trace_is_resent_whole_and_once_when_it_outgrows_its_drop` and `error_traces_that_outgrow_their_drop_cost_no_request_each`.

@@ -453,7 +453,8 @@ pub struct OutputCounts {
     pub unexported_late_records: u64,
     /// The late records of those sampled traces.
     pub sampled_late_over_limit: u64,
-    /// The traces of either class that were output and not exported, and were then given to exporters on request.
+    /// The traces of either class that were output and not exported, and were then given to exporters, on request or as they
+    /// had outgrown a `drop` policy.
     pub resent_traces: u64,
     /// The traces that are to be kept because error traces link to them. One may count several times.
     pub linked_traces: u64,

@@ -91,6 +91,14 @@ enum Aim {
 /// Says whether the trace wins a lot.
 type Luck<'a> = dyn FnMut(Lot) -> bool + 'a;
 
+/// The luck of the trace with this `id`, if every limit takes it.
+fn without_limits(id: [u8; 16]) -> impl FnMut(Lot) -> bool {
+    move |lot| match lot {
+        Lot::Draw(draw) => draw.takes(id),
+        Lot::Limit(_) => true,
+    }
+}
+
 impl Policies {
     /// Judges the trace with this `id`, whose spans add up to `trace`, in a window with these `shares`.
     pub fn verdict(&self, id: [u8; 16], trace: &Evidence, shares: &Shares) -> Verdict {
@@ -121,18 +129,33 @@ impl Policies {
         self.awaiting(id, judged).any(|it| it.test.is_advanced(judged, &sum, it.drops))
     }
 
+    /// Whether further spans can undo all the `drop` policies that match this `trace`.
+    pub fn can_outgrow_drops(&self, id: [u8; 16], trace: &Evidence) -> bool {
+        self.dropping(id, trace).all(Policy::can_turn)
+    }
+
+    /// As [`Self::is_advanced_by`], for an error trace that was dropped. That needs no policy to keep it.
+    pub fn loosens_a_drop(&self, id: [u8; 16], judged: &Evidence, new: Evidence) -> bool {
+        let mut sum = *judged;
+        sum += new;
+        self.can_outgrow_drops(id, judged)
+            && self.dropping(id, judged).any(|it| it.test.is_advanced(judged, &sum, true))
+    }
+
+    fn dropping(&self, id: [u8; 16], trace: &Evidence) -> impl Iterator<Item = &Policy> {
+        self.list()
+            .iter()
+            .filter(move |it| it.drops && it.test.passes(trace, &mut without_limits(id)))
+    }
+
     /// The policies that a further span which is no trigger could make keep this `trace`, or cease to drop it.
     fn awaiting(&self, id: [u8; 16], trace: &Evidence) -> impl Iterator<Item = &Policy> {
-        let mut without_limits = move |lot: Lot| match lot {
-            Lot::Draw(draw) => draw.takes(id),
-            Lot::Limit(_) => true,
-        };
         self.list().iter().filter(move |it| {
             let is_wanted = match it.drops {
                 true => self.is_triggered(id, trace),
                 false => it.triggers.iter().any(|it| it.fires(id, trace)),
             };
-            it.can_turn() && is_wanted && it.test.passes(trace, &mut without_limits) == it.drops
+            it.can_turn() && is_wanted && it.test.passes(trace, &mut without_limits(id)) == it.drops
         })
     }
 

@@ -213,6 +213,7 @@ enum Event {
     /// those that exporters leave out, and only since version 16.
     Extended { hashes: Vec<[u8; 8]> },
     /// As [`Self::Dropped`], but a further span makes a row again if it adds to this evidence, which the assembler encodes.
+    /// Since version 16, it also goes with each release and renewal of an error trace that can outgrow its `drop`.
     Weighed { evidence: Vec<u8> },
     /// Where its late records go, unless the record of its release says all. This goes with each release and renewal. Since version 15.
     Routed(Routing),
@@ -220,6 +221,8 @@ enum Event {
     SentEarly(Pieces),
     /// The plan has listed it as one to [keep](etg_core::Keeping). Since version 15.
     Requested,
+    /// It has outgrown the policy that had [dropped](Export::Dropped) it, and exporters now do this with it. Since version 16.
+    Spared(Export),
 }
 
 /// Which rate limits have left a trace out.
@@ -344,6 +347,11 @@ impl Record {
         (!export.is_plain()).then(|| Self::new(id, window, Event::Exported(export)))
     }
 
+    /// No policy drops the error trace any more, and exporters do this with it.
+    pub fn spared(id: TraceId, window: WindowId, export: Export) -> Self {
+        Self::new(id, window, Event::Spared(export))
+    }
+
     /// The late records of the trace have this `routing`. The usual case needs no record.
     pub fn routed(id: TraceId, window: WindowId, routing: Routing) -> Option<Self> {
         (routing != Routing::default()).then(|| Self::new(id, window, Event::Routed(routing)))
@@ -437,6 +445,8 @@ pub struct Rarities {
     pub pieces: Option<Box<Pieces>>,
     /// The last window that has [requested](Record::requested) it.
     pub requested_in: Option<WindowId>,
+    /// What exporters do with it since it was [spared](Record::spared).
+    pub spared: Option<Export>,
 }
 
 impl Rarities {
@@ -517,6 +527,7 @@ impl Past {
             }
             Event::Inherited { origin } => self.inherited = self.inherited.max(Some(origin)),
             Event::Exported(export) => self.export = export,
+            Event::Spared(export) => self.rarities.get_or_insert_default().spared = Some(export),
             Event::Routed(routing) => self.routing.add(routing),
             Event::Requested => {
                 let last = &mut self.rarities.get_or_insert_default().requested_in;
@@ -536,6 +547,9 @@ impl Past {
                 piece.join(&mut self.rarities.get_or_insert_default().pieces)
             }
             Event::Shown { spans } => self.shown = self.shown.max(Some((record.window, spans))),
+        }
+        if let Some(export) = self.rarities.as_ref().and_then(|it| it.spared) {
+            self.export = export;
         }
         if self.routing.is_requested && !self.is_exported() {
             self.export = Export::default();

@@ -36,7 +36,7 @@ const TRACES_AT_ONCE: usize = 512;
 const BLOCKS_AT_ONCE: usize = 1_024;
 
 /// The blocks of the lookback in which a trace has entries, as far as they matter here.
-struct Whereabouts {
+pub struct Whereabouts {
     /// The last to have entered, and by when it had.
     newest: (LogicalTime, BlockId),
     /// None entered before this time.
@@ -143,7 +143,7 @@ impl<'a> Table<'a> {
     /// Where the traces with these sorted `keys` have entries that these windows have `listed`.
     ///
     /// Only the blocks count that can still be pulled, as a table that was rebuilt may lack the postings of the others.
-    async fn find_whereabouts(
+    pub(super) async fn find_whereabouts(
         &mut self,
         plan: &Plan,
         keys: &[TraceKey],
@@ -202,9 +202,9 @@ impl<'a> Table<'a> {
         let mut routing = past.routing.after((!past.is_exported()).then_some(plan.window));
         routing.has_resent_late |= is_resent;
         let is_freed = !routing.is_requested;
-        // The release may have had blocks that are not owned yet, and no late record will bring those.
-        let ahead = whereabouts.into_iter().flat_map(|it| it.ahead);
-        for block in ahead.filter(|&it| is_resent && !past.lacks(it)) {
+        for block in
+            whereabouts.iter().filter(|_| is_resent).flat_map(|it| it.released_ahead(&past))
+        {
             wanted.add(block, &self.listed[&block].entry, [key]);
         }
         let existing = self.rows.remove(key, id)?;
@@ -255,6 +255,11 @@ impl<'a> Table<'a> {
 }
 
 impl Whereabouts {
+    /// The blocks that are not owned yet, although the release of a trace with this `past` has had them. No late record will bring those.
+    pub fn released_ahead(&self, past: &Past) -> impl Iterator<Item = BlockId> {
+        self.ahead.iter().copied().filter(|&it| !past.lacks(it))
+    }
+
     /// The trigger for the row of the trace `id`, if the window of `plan` can make one.
     ///
     /// It is in the newest block, so the hold counts from the trace's last span and not from the request. But it may have entered

@@ -146,6 +146,36 @@ impl<'a> Panel<'a> {
         }
     }
 
+    /// The evidence of the error trace `id`, which it has just dropped, for each set of policies that further spans can make spare it.
+    pub fn weights_of_dropped(&self, id: TraceId) -> Weights {
+        let judges = self.sitting.iter().filter_map(|it| self.judges[it.0].as_ref());
+        let revocable = judges.filter_map(|judge| {
+            let Trial { policies, trace, .. } = judge.last_trial();
+            policies
+                .can_outgrow_drops(id.to_otlp(), trace)
+                .then_some((judge.policies_hash(), *trace))
+        });
+        revocable.collect()
+    }
+
+    /// Whether a late `span` calls for another verdict on the error trace `id`, which was dropped with these `weights`.
+    pub fn loosens_a_drop(
+        &mut self,
+        (id, weights): (TraceId, &Weights),
+        span: Span,
+        arena: &Arena,
+    ) -> Result<bool, SpillError> {
+        for judge in self.judges.iter_mut().flatten() {
+            if let Some((_, judged)) = weights.iter().find(|it| it.0 == judge.policies_hash())
+                && let Some((_, new)) = judge.evidence(span.context, span.bytes, arena)?
+                && judge.policies().loosens_a_drop(id.to_otlp(), judged, new)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What its verdicts add to the counts of a part, which has the matches of the current policies only.
     pub fn counts(&self) -> OutputCounts {
         let shed_traces = self.judges.iter().flatten().map(|it| it.counts().shed_traces).sum();

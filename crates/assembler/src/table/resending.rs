@@ -1,4 +1,5 @@
-//! Gives exporters a trace that they have left out, because of a `drop` policy or the limit on exports, and that is now kept on request.
+//! Gives exporters a trace that they have left out, because of a `drop` policy or the limit on exports, and that is now kept on request
+//! or has [outgrown that policy](super::sparing).
 //!
 //! The trace is in the output already, and that never changes. So it is pulled from the lookback once more,
 //! [takes](super::taking) its older spans from the store, and is written into a section that only exporters read. It has the marks
@@ -46,9 +47,27 @@ impl Examiner<'_, '_> {
         kept: &mut Kept,
     ) -> Result<(), CallError> {
         let State::Released(released) = &kept.row.state else { return Ok(()) };
-        if !released.is_resent {
+        if released.is_judged_again {
+            Box::pin(self.judge_again(spans, (due, copies), kept)).await?;
+        } else if released.is_resent {
+            self.write_resent(spans, (due, copies), kept, TraceNotes::of_requested()).await?;
+        } else {
             return Ok(());
         }
+        // Earlier outputs have had these, and the late record would take them for new.
+        kept.spans_ahead = Default::default();
+        Ok(())
+    }
+
+    /// Writes what exporters lack of a released row. If that is the whole trace, it has the notes of this `verdict`.
+    pub async fn write_resent(
+        &mut self,
+        spans: &Spans,
+        (due, copies): (Due, &BTreeSet<TraceKey>),
+        kept: &Kept,
+        verdict: TraceNotes,
+    ) -> Result<(), CallError> {
+        let State::Released(released) = &kept.row.state else { unreachable!("it is resent") };
         let class = kept.row.class();
         let (doubts, notes) = match &released.past {
             past if past.is_exported() => {
@@ -61,7 +80,7 @@ impl Examiner<'_, '_> {
                     supersedes: routing.exported_in.is_some(),
                     exported_in: routing.exported_in,
                     output_in: routing.exported_in,
-                    ..TraceNotes::of_requested()
+                    ..verdict
                 };
                 (routing.unsent.unwrap_or_default().doubts, notes)
             }
@@ -76,8 +95,6 @@ impl Examiner<'_, '_> {
             let (sorter, _) = self.sort_large(spans, due, kept, copies).await?;
             self.write_large(spans, sorter, None).await?;
         }
-        // Earlier outputs have had these, and the late record would take them for new.
-        kept.spans_ahead = Default::default();
         Ok(())
     }
 }

@@ -118,10 +118,19 @@ impl Evidence<'_> {
     }
 }
 
+/// Whether a `resent` trace does not claim a request, and its window has a late record of it that a `drop` policy has left out.
+fn has_outgrown_a_drop(record: &Record, resent: &Offered) -> bool {
+    let offers = record.offers.iter().flatten();
+    let mut own =
+        offers.filter(|it| it.window == resent.window && it.id.value() == resent.trace as u128 + 1);
+    own.clone().all(|it| !it.notes.is_requested)
+        && own.any(|it| it.section == Section::Late && it.notes.export == Export::Dropped)
+}
+
 fn only_what_was_asked_for_is_kept(evidence: &Evidence) -> Result<(), String> {
     let has_policies = evidence.scenario.layout.analysis.policies.is_some();
     evidence.record.offered.iter().try_for_each(|it| {
-        let is_resent = it.section.is_resent();
+        let is_resent = it.section.is_resent() && !has_outgrown_a_drop(evidence.record, it);
         let needs_request = is_resent || it.section.is_sampled() && !has_policies;
         let mut asked = evidence.requests.iter().chain(&evidence.linked);
         let is_asked_for = asked.any(|&(at, trace)| trace == it.trace && at <= it.read_at);

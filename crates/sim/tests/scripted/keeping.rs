@@ -199,6 +199,44 @@ fn an_error_trace_that_exporters_have_left_out_is_resent_once_with_its_late_span
     }
 }
 
+const DROP_SMALL: &str = "{name: no, type: drop, drop: {drop_sub_policy: \
+    [{type: span_count, span_count: {min_spans: 1, max_spans: 3}}]}}";
+const DROP_QUICK: &str = "{name: no, type: drop, drop: {drop_sub_policy: \
+    [{type: not, not: {not_sub_policy: {type: latency, latency: {threshold_ms: 150000}}}}]}}";
+
+/// The simulation reads what exporters get only if there is a request. This one is for a trace that never comes.
+fn with_outgrowable(policy: &str) -> Script {
+    with_policy(policy).keep(195.0, [5_000])
+}
+
+/// The first trace outgrows the policy with its fourth span, when its first two have left the lookback. The second never does.
+#[test]
+fn an_error_trace_is_resent_whole_and_once_when_it_outgrows_its_drop() {
+    for (policy, restart) in [(DROP_SMALL, 60.0), (DROP_SMALL, 160.3), (DROP_QUICK, 120.0)] {
+        let late = [50.0, 100.0, 155.0, 180.0].map(|time| at(time).child_of(0));
+        let script = with_outgrowable(policy)
+            .sdk_trace(&[&[at(1.0).failed()][..], &late].concat())
+            .sdk_trace(&[at(1.0).failed(), at(30.0).child_of(0)]);
+        let script = (0..190).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+        let record = with_all_restarted(script.true_clocks(), restart).check();
+        assert_eq!(sent(&record), [(0, Resent, 4), (0, Late, 1)], "{restart}");
+        assert_eq!(marks(&record), ["", ""], "{restart}");
+        assert_eq!((record.counts.traces, record.counts.late_spans), (2, 5), "{restart}");
+    }
+}
+
+#[test]
+fn error_traces_that_outgrow_their_drop_cost_no_request_each() {
+    let script = |traces| {
+        let late = [40.0, 80.0, 80.0].map(|time| at(time).child_of(0));
+        let trace = [&[at(1.0).failed()][..], &late].concat();
+        let script = (0..traces).fold(with_outgrowable(DROP_SMALL), |it, _| it.sdk_trace(&trace));
+        (0..20).fold(script, |it, time| it.sdk_trace(&[at(f64::from(5 * time))]))
+    };
+    let record = assert_no_request_for_each_trace(script);
+    assert_eq!(new_spans(&record, 399), [(Resent, 4)]);
+}
+
 /// How many spans an exporter of both classes sends of each output of the `trace`.
 fn new_spans(record: &Record, trace: u128) -> Vec<(Section, usize)> {
     let offers = record.offers.iter().flatten().filter(|it| it.id.value() == trace + 1);
