@@ -10,8 +10,11 @@
 
 **Fix.** Only a tenant that has had nothing accepted for five minutes, or never, is unpinned.
 
-**What remains.** A restarted exporter does not know when a tenant was last accepted. One that the backend throttles from the first request on can still be unpinned, once its copies are at their limit. That was only read.
+**After a restart.** A restarted exporter did not know when a tenant was last accepted, and took that for never. A tenant that was throttled from the first request on lost 17 of 30 traces. The five minutes now count from the start of any process that finds the checkpoint of an earlier one.
+A first form asked whether that checkpoint had any spans, and missed an exporter that was killed within its first second. A second took any checkpoint, but each process registers one before it looks, so no refused tenant was unpinned in time.
 
-**Cost.** A tenant that is accepted, but never as fast as it sends, holds retention back as a slow backend does, and can so fill the disk.
+**A second way.** A backlog whose copy could not be written, as on a full disk or for its size, was unpinned whoever its tenant was. That too now takes a tenant that is shut out. It was only read, and has no test.
 
-**Tests.** `program export::tenants::a_tenant_that_is_accepted_too_slowly_for_a_burst_loses_nothing`.
+**Cost.** A tenant that is accepted, but never as fast as it sends, holds retention back as a slow backend does, and can so fill the disk. So does a refused one for five minutes after each restart, and for as long as the exporter is restarted more often.
+
+**Tests.** `program export::tenants::a_tenant_that_is_accepted_too_slowly_for_a_burst_loses_nothing` and `a_tenant_that_is_throttled_after_a_restart_loses_nothing`.

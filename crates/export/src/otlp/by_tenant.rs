@@ -27,6 +27,7 @@ impl Exporter<'_> {
             (self.delivery.twin(), pool),
             (progress.position, progress.spans_read, ledger),
         );
+        dispatcher.resumed_at = self.is_resumed.then(Instant::now);
         while !self.job.is_given_up() && !dispatcher.has_ended {
             self.work_beside(&mut dispatcher).await?;
         }

@@ -93,6 +93,8 @@ struct Exporter<'a> {
     rereader: &'a Rereader,
     /// Whether the last batch had all that the store held.
     is_caught_up: bool,
+    /// Whether an earlier process has worked on its share.
+    is_resumed: bool,
     backlog_rests_until: Instant,
     mending_pace: Pace,
     /// The reader's position, which lacks these losses.
@@ -169,6 +171,7 @@ async fn export(
     }
     info!("exporting as {name}, from {}", saved.position.checkpoint);
     saved.position.loss.log_total(*share);
+    let is_resumed = saved.tenants.is_some() || saved.spans_read > 0;
     let progress = Progress { target, ..saved }.for_tenants(client.names_tenants());
     let checkpoint = (registration.log.clone(), &progress.pieces_set_aside[..]);
     let set_aside = &set_aside::Queue::open(&job.source, checkpoint).await?;
@@ -186,6 +189,7 @@ async fn export(
         read_position: progress.position,
         backlog_losses: BacklogLosses::default(),
         expired_at: Instant::now(),
+        is_resumed,
         progress,
         registration,
         set_aside,

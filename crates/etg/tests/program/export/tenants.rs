@@ -274,6 +274,37 @@ fn a_tenant_that_is_accepted_too_slowly_for_a_burst_loses_nothing() {
     assert_eq!(lost(), 0);
 }
 
+/// The backend has accepted `dev`, and throttles it from the first request of the second run on.
+#[test]
+fn a_tenant_that_is_throttled_after_a_restart_loses_nothing() {
+    let (world, is_throttled) = (World::new(1), Arc::new(AtomicBool::new(false)));
+    let Some(_disk) = Tmpfs::mount(world.path("store"), "48m") else {
+        return etg_harness::skip("this user may not mount a tmpfs");
+    };
+    let flag = is_throttled.clone();
+    let receiver = Receiver::of_tenants(move |tenant| match tenant == "dev" && flag.load(SeqCst) {
+        true => Answer::Unavailable,
+        false => Answer::Accept,
+    });
+    let (_up, mut sent) = (world.up_live(&format!("{IN_TIME} --retain-size 2MB")), Sent::default());
+    let mut exporter = export(&world, &receiver, "http", BY_TENANT);
+    sent.add(&world, ["dev".into()], 16);
+    sent.export_for_prod(&world, &mut exporter, &receiver);
+    exporter.runs_until("the trace of dev", || receiver.taken().len() == 2);
+    drop(exporter);
+    is_throttled.store(true, SeqCst);
+    let mut exporter = export(&world, &receiver, "http", BY_TENANT);
+    for _ in 0..30 {
+        sent.add(&world, ["dev".into()], 800_000);
+        sent.export_for_prod(&world, &mut exporter, &receiver);
+        std::thread::sleep(std::time::Duration::from_millis(500));
+    }
+    is_throttled.store(false, SeqCst);
+    let lost = || super::retention::sum_before(&exporter.stderr(), " spans are lost");
+    wait_for("each trace or its loss", || (receiver.taken().len() + lost() >= 62).then_some(()));
+    assert_eq!(lost(), 0);
+}
+
 /// Each round has a trace that is refused for good, so the tenant is always behind. Its copies soon have no more room.
 #[test]
 fn an_outage_of_the_whole_backend_costs_no_tenant_a_trace_that_it_would_take() {

@@ -116,6 +116,8 @@ pub struct Dispatcher<'a> {
     reviewed_until: Checkpoint,
     /// As of that review, the last acceptance of a tenant that keeps up.
     kept_up_at: Option<Instant>,
+    /// When it began, unless the export began with it. Any tenant may have been accepted until then.
+    pub resumed_at: Option<Instant>,
     copied_at: Instant,
     bytes_since_copying: usize,
     is_copying_due: bool,
@@ -184,6 +186,7 @@ impl<'a> Dispatcher<'a> {
             review_due: now + REVIEW_INTERVAL,
             reviewed_until: position.checkpoint,
             kept_up_at: None,
+            resumed_at: None,
             copied_at: now,
             bytes_since_copying: 0,
             is_copying_due: false,

@@ -1,6 +1,6 @@
 //! One pass over the output, for the stretches that are [read again](super::rereading).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{Tenant, WindowId};
 use etg_store::StoreError;
@@ -88,9 +88,9 @@ impl Reading {
         Ok(Some(bytes))
     }
 
-    /// Sets what it has read aside. A claim for which that fails is as it was before, but is unpinned if it would fail again. A bucket
-    /// may just be unavailable, whereas a disk is full.
-    pub async fn copy(&mut self, queue: &Queue, is_in_bucket: bool) {
+    /// Sets what it has read aside. A claim for which that fails is as it was before, but is unpinned if it would fail again and
+    /// its tenant is `shut_out`. A bucket may just be unavailable, whereas a disk is full.
+    pub async fn copy(&mut self, queue: &Queue, is_in_bucket: bool, shut_out: &BTreeSet<Tenant>) {
         let mut of_tenants = BTreeMap::<_, Vec<_>>::new();
         self.claims
             .iter_mut()
@@ -103,7 +103,9 @@ impl Reading {
             for claim in claims {
                 claim.traces.clear();
                 if !is_written {
-                    claim.stretch.terms.is_unpinned = queue.is_limited() && !(fits && is_in_bucket);
+                    let is_shut_out = claim.tenant.as_ref().is_some_and(|it| shut_out.contains(it));
+                    claim.stretch.terms.is_unpinned |=
+                        is_shut_out && queue.is_limited() && !(fits && is_in_bucket);
                     *claim = Claim {
                         is_uncopied: true,
                         ..Claim::new(claim.tenant.take(), claim.stretch)

@@ -118,6 +118,8 @@ impl Dispatcher<'_> {
             let batches = well.len().min(self.pool.room_for(sizes.batch_bytes));
             sizes.batch_bytes *= batches.clamp(1, BATCHES_MAX);
         }
+        let tenants = claims.iter().filter_map(|it| it.tenant.clone());
+        let shut_out = BTreeSet::from_iter(tenants.filter(|it| self.lanes[it].trend.is_shut_out));
         let (place, queue) = ((&self.job.source, self.position, sizes), self.set_aside);
         let rereader = self.rereader;
         let read = async move {
@@ -130,7 +132,7 @@ impl Dispatcher<'_> {
                 }
             }
             if is_copying {
-                reading.copy(queue, place.0.store.is_billed()).await;
+                reading.copy(queue, place.0.store.is_billed(), &shut_out).await;
             }
             for claim in &mut reading.claims {
                 let Stretch { start, terms, .. } = claim.stretch;

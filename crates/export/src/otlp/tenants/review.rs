@@ -6,7 +6,8 @@
 //!
 //! That must show anew at each review, as the next failure may be the whole backend's. Only a tenant that is *shut out*, having had nothing
 //! accepted for five minutes or ever, stays apart while the others are idle. And only its backlog is unpinned beyond the room for copies,
-//! which can lose traces. Any other tenant may merely have had a burst.
+//! which can lose traces. Any other tenant may merely have had a burst. A process that resumes an export does not know who was accepted
+//! before, so the five minutes count from its start.
 //!
 //! After an outage of the whole backend, tenants recover one after another, and retention is overdue. So for each second of that, a
 //! tenant has one more second in which to begin catching up, up to five minutes.
@@ -19,7 +20,7 @@ use futures::FutureExt;
 
 use super::lane::Lane;
 use super::ledger::for_all_tenants;
-use super::trend::REVIEW_INTERVAL;
+use super::trend::{REVIEW_INTERVAL, is_long_refused};
 use super::{Dispatcher, Event};
 use crate::otlp::backlog::{STRETCHES_MAX, Stretch};
 use crate::otlp::client::STALL_TIME;
@@ -77,7 +78,7 @@ impl Dispatcher<'_> {
         }
         let room = self.set_aside.room();
         for (tenant, Lane { trend, backlog, .. }) in &mut self.lanes {
-            trend.judge(self.kept_up_at, self.standings.of(tenant).accepted_at);
+            trend.judge(self.kept_up_at, self.standings.of(tenant).accepted_at.or(self.resumed_at));
             if trend.is_shut_out && !room.admits(tenant) {
                 backlog.unpin_before(end);
             } else if trend.is_apart && room.admits(tenant) && is_copying_due {
@@ -139,7 +140,9 @@ impl Dispatcher<'_> {
             };
             let resting =
                 BTreeSet::from_iter(self.lanes.iter().filter(|it| it.1.is_at_rest()).map(worth));
-            let may_unpin = self.set_aside.is_limited() && self.kept_up_at.is_some();
+            let may_unpin = self.set_aside.is_limited()
+                && self.kept_up_at.is_some()
+                && is_long_refused(self.resumed_at);
             for (was_accepted, _, tenant) in resting.into_iter().take(surplus) {
                 let mut lane = self.lanes.remove(&tenant).expect("it was just found");
                 if may_unpin && !was_accepted {

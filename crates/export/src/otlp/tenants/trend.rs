@@ -11,6 +11,11 @@ pub const FIRST_GRACE: Duration = Duration::from_secs(60);
 
 const GRACE_MAX: Duration = Duration::from_secs(300);
 
+/// Whether a tenant that was last accepted at this time, or never, may be shut out.
+pub fn is_long_refused(accepted_at: Option<Instant>) -> bool {
+    accepted_at.is_none_or(|it| it.elapsed() > GRACE_MAX)
+}
+
 /// How a tenant's backlog develops.
 #[derive(Default)]
 pub struct Trend {
@@ -55,8 +60,7 @@ impl Trend {
             |(since, _): (Instant, _)| kept_up_at > Some(since + REVIEW_INTERVAL / 2 + self.grace);
         let is_apart = self.behind.is_some_and(is_passed)
             && kept_up_at.is_some_and(|it| it.elapsed() < REVIEW_INTERVAL);
-        let is_long_refused = accepted_at.is_none_or(|it| it.elapsed() > GRACE_MAX);
-        self.is_shut_out = is_long_refused && (is_apart || self.is_shut_out);
+        self.is_shut_out = is_long_refused(accepted_at) && (is_apart || self.is_shut_out);
         self.is_apart = is_apart || self.is_shut_out;
     }
 }
