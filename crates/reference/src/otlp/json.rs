@@ -111,6 +111,24 @@ pub fn pieces(text: &[u8]) -> Vec<&[u8]> {
     pieces
 }
 
+/// The end of `torn` from its last `ResourceSpans` on, unless that begins or continues the list of a request.
+pub fn from_stray_resource(torn: &[u8]) -> Option<&[u8]> {
+    let begins_resource = |&at: &usize| {
+        let after = torn[at + 1..].trim_ascii_start();
+        let keys = [r#""resource""#, r#""scopeSpans""#, r#""scope_spans""#];
+        torn[at] == b'{' && keys.iter().any(|it| after.starts_with(it.as_bytes()))
+    };
+    let mut starts = Vec::from_iter((0..torn.len()).filter(begins_resource));
+    let last = starts.pop()?;
+    let before =
+        Vec::from_iter(torn[..last].iter().copied().filter(|it| !it.is_ascii_whitespace()));
+    let mut lists = CHILDREN[0].iter().chain(&["batches"]).map(|it| format!(r#""{it}":["#));
+    let continues = |previous: usize| split_off_value(&torn[previous..last]).1.trim_ascii() == b",";
+    let is_own =
+        lists.any(|it| before.ends_with(it.as_bytes())) || starts.pop().is_some_and(continues);
+    (!is_own).then(|| &torn[last..])
+}
+
 /// The value with which `text` begins, or nothing, and the rest.
 pub fn split_off_value(text: &[u8]) -> (&[u8], &[u8]) {
     let mut values = serde_json::Deserializer::from_slice(text).into_iter::<IgnoredAny>();

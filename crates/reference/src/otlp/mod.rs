@@ -35,11 +35,10 @@ pub fn json(record: &[u8], rules: Option<&Rules>, mut visit: impl FnMut(Entry<'_
     let (mut members, mut has_remains) = (Vec::new(), record.contains(&0));
     for piece in record.split(|&it| it == 0).flat_map(json::pieces) {
         let (first, rest) = json::split_off_value(piece);
-        let request = request_in(first);
-        let is_whole = spans(request.as_bytes(), json::split).is_some_and(|it| !it.is_empty());
-        let inner = request.trim().strip_prefix('{').and_then(|it| it.strip_suffix('}'));
-        members.extend(inner.filter(|_| is_whole).map(String::from));
-        let rest = if is_whole { rest } else { piece };
+        let whole = members_of(first);
+        let rest = if whole.is_some() { rest } else { piece };
+        let stray = || members_of(json::split_off_value(json::from_stray_resource(piece)?).0);
+        members.extend(whole.or_else(stray));
         has_remains |= !rest.strip_prefix(b"\xef\xbb\xbf").unwrap_or(rest).trim_ascii().is_empty();
     }
     if has_remains || members.is_empty() {
@@ -47,6 +46,13 @@ pub fn json(record: &[u8], rules: Option<&Rules>, mut visit: impl FnMut(Entry<'_
     }
     let joined = format!("{{{}}}", members.join(","));
     visit_all(spans(joined.as_bytes(), json::split), json::span, rules, visit);
+}
+
+/// What the request of a `record` has between its braces, if it is whole and has spans.
+fn members_of(record: &[u8]) -> Option<String> {
+    let request = request_in(record);
+    spans(request.as_bytes(), json::split).filter(|it| !it.is_empty())?;
+    request.trim().strip_prefix('{')?.strip_suffix('}').map(String::from)
 }
 
 /// It is empty if `record` is nested too deeply.

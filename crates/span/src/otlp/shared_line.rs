@@ -3,6 +3,7 @@
 //! A writer that is killed may leave a record without its newline, or only the beginning of one, and then goes on in the same line.
 //! A loss of power may leave zeros in place of the last bytes. So such a line is cut at zeros, and before each object that cannot
 //! be part of what precedes it: one that has a request's key, or that follows something else than `[`, `,` or `:`.
+//! A bare `ResourceSpans` has no such key. It is found at the end of a torn record, unless it may be that record's own.
 
 use super::exports::{Envelope, as_request};
 use super::json::Reader;
@@ -12,6 +13,11 @@ use super::walk_json::walk;
 /// How a request or its wrapper begins, and nothing within one.
 const OUTER_KEYS: [&str; 5] =
     [r#""resourceSpans""#, r#""resource_spans""#, r#""batches""#, r#""result""#, r#""trace""#];
+
+/// The keys of a request's list.
+const LIST_KEYS: &[&str] = OUTER_KEYS.split_at(3).0;
+/// How a `ResourceSpans` begins, and nothing within one.
+const RESOURCE_KEYS: [&str; 3] = [r#""resource""#, r#""scopeSpans""#, r#""scope_spans""#];
 
 /// The whole records of a line.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,8 +33,9 @@ impl SharedLine {
     pub fn of(line: &[u8]) -> Option<Self> {
         let (mut request, mut has_remains) = (b"{".to_vec(), line.contains(&0));
         for piece in line.split(|&byte| byte == 0).flat_map(pieces) {
-            let Some((record, rest)) = first_record(piece) else {
-                has_remains |= !as_request(piece).is_empty();
+            let whole = first_record(piece);
+            has_remains |= whole.is_none() && !as_request(piece).is_empty();
+            let Some((record, rest)) = whole.or_else(|| bare_record_after_tear(piece)) else {
                 continue;
             };
             has_remains |= !as_request(rest).is_empty();
@@ -65,6 +72,23 @@ fn first_record(piece: &[u8]) -> Option<(Vec<u8>, &[u8])> {
     let (request, mut spans) = (as_request(object), SpanCount(0));
     walk(&request, None, &mut spans)?;
     (spans.0 > 0).then(|| (request.into_owned(), rest))
+}
+
+/// The `ResourceSpans` with which a `torn` record ends, unless it stands where that record has its own.
+fn bare_record_after_tear(torn: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+    let mut starts = memchr::memrchr_iter(b'{', torn).filter(|&at| {
+        let key = torn[at + 1..].trim_ascii_start();
+        RESOURCE_KEYS.iter().any(|it| key.starts_with(it.as_bytes()))
+    });
+    let (before, last) = torn.split_at(starts.next()?);
+    let list = before.trim_ascii_end().strip_suffix(b"[");
+    let key = list.and_then(|it| it.trim_ascii_end().strip_suffix(b":")).unwrap_or_default();
+    let is_first = LIST_KEYS.iter().any(|it| key.trim_ascii_end().ends_with(it.as_bytes()));
+    let is_next = starts.next().is_some_and(|previous| {
+        let mut reader = Reader::new(&before[previous..]);
+        reader.skip().is_some() && before[previous + reader.offset()..].trim_ascii() == b","
+    });
+    if is_first || is_next { None } else { first_record(last) }
 }
 
 struct SpanCount(usize);
@@ -109,6 +133,22 @@ mod tests {
                 assert_eq!(of(&format!("{first}{between}{second}")), expected);
             }
         }
+    }
+
+    /// Where a request's list begins or goes on, the same bytes are that request, torn after its own element.
+    #[test]
+    fn a_bare_record_is_found_after_any_tear_but_between_the_resources_of_a_request() {
+        let (first, whole) = (resource("first"), format!("{{{}}}", members("whole")));
+        let request = format!(r#"{{"resourceSpans":[{first},{}]}}"#, resource("second"));
+        let list = r#"{"resourceSpans":["#.len();
+        let missed = |record: &str| {
+            let read = |length: &usize| of(&[&record[..*length], &resource("whole")].concat());
+            Vec::from_iter((1..record.len()).filter(|it| read(it) != Some((whole.clone(), true))))
+        };
+        assert_eq!(
+            (missed(&request), missed(&first)),
+            (vec![list, list + first.len() + 1], vec![])
+        );
     }
 
     #[test]
