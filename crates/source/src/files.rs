@@ -43,6 +43,7 @@ pub use self::following::{PackedMap, Query};
 pub use self::inventory::{Holding, Inventory};
 pub use self::naming::{Naming, rank_in, rotated_from, uncompressed};
 use self::reader::FileReader;
+use self::recognising::Other;
 pub use self::tracking::{Catalog, FileSet};
 use self::tracking::{LookError, Purpose, Tracker};
 use self::view::View;
@@ -420,11 +421,23 @@ impl Files {
         reader
     }
 
-    /// Whether the cluster waits for the missing file of `interval`, until that is lost for good.
-    fn is_awaited(&self, view: &View, Interval { stream, from, .. }: &Interval) -> bool {
+    /// Whether the cluster waits for the missing file of `interval`, until that is lost for good. It also waits for the revision
+    /// that records a truncation. Only the leader's newest cursor may tell the copy, if the file's start was freed before.
+    fn is_awaited(&self, view: &View, Interval { stream, from, until }: &Interval) -> bool {
         let extent = view.chain(*stream).ok().and_then(|it| it.extent_at(from.offset));
+        let may_have_copy = |it: &Extent| {
+            let is_truncated = it.file.is_some_and(|id| view.found.truncated.contains_key(&id));
+            let is_unknown = |it: &Other| it.copy_of.is_none() && it.seen.facts.hole > 0;
+            self.set.is_timed
+                && is_truncated
+                && it.end.is_none()
+                && !until.is_final
+                && view.found.others.iter().any(is_unknown)
+        };
         self.revises(view)
-            && extent.is_some_and(|it| !it.is_lost_for_good && self.is_passing(view, it))
+            && extent.is_some_and(|it| {
+                !it.is_lost_for_good && self.is_passing(view, it) || may_have_copy(it)
+            })
     }
 
     /// Whether `interval` is of an open file that has no anchor in `view`. Only the newest map then tells whether that was truncated.

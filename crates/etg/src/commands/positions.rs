@@ -143,7 +143,7 @@ impl Starts {
         let mut rows = Vec::<Row>::new();
         for holding in files.holdings().filter(is_needed) {
             let [needed_from, repair_from] = self.of(holding.stream).map(|start| {
-                let byte = holding.extent.byte_at(start.offset).min(holding.bytes().end);
+                let byte = files.needed_byte(&holding, start.offset);
                 Place { position: start.position.0, offset: before_checksum(byte) }
             });
             for row in holding.names().map(|it| Row { stream: it.into(), needed_from, repair_from })

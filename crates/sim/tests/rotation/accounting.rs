@@ -86,7 +86,9 @@ impl Run {
             assert!(missing.is_empty(), "a cut leaves out {missing:?}");
             let mut lost = site.destroyed.iter().filter(|it| !read.contains(&it.0));
             assert!(has_new_marks || lost.next().is_none(), "a loss has no mark");
-            assert!(site.may_have_lost || !has_new_marks, "a mark has no cause");
+            if has_new_marks && !site.may_have_lost {
+                site.holes = site.holes.checked_sub(1).expect("a mark has no cause");
+            }
             (site.destroyed, site.may_have_lost, site.is_paused) = (Vec::new(), false, false);
         });
     }

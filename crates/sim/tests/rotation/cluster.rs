@@ -319,7 +319,7 @@ impl<A: Actors> Cluster<A> {
             let planned = self.planned.get(holding.stream.index());
             let from = planned.map_or(0, |it| it.plan().needed_from);
             if files.is_needed(&holding, from, awaits_writers) {
-                let byte = holding.extent.byte_at(from).min(holding.bytes().end);
+                let byte = files.needed_byte(&holding, from);
                 for name in holding.names() {
                     let least = needed.entry(name.into()).or_insert(byte);
                     *least = byte.min(*least);

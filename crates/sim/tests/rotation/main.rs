@@ -85,10 +85,9 @@ fn a_file_may_be_archived_beside_itself_before_its_start_is_freed() {
     run_seeds(|seed| accounting::run(seed, &[Operation::Backup, Operation::Punch]));
 }
 
-#[test]
-fn each_byte_is_accounted_for_whatever_is_done_to_its_file() {
+const ALL: [Operation; 11] = {
     use Operation::*;
-    let all = [
+    [
         Rename,
         CopyTruncate,
         Backup,
@@ -99,6 +98,30 @@ fn each_byte_is_accounted_for_whatever_is_done_to_its_file() {
         Delete,
         Compress,
         Truncate,
-    ];
-    run_seeds(|seed| accounting::run(seed, &all));
+        LeaveHole,
+    ]
+};
+
+#[test]
+fn each_byte_is_accounted_for_whatever_is_done_to_its_file() {
+    run_seeds(|seed| accounting::run(seed, &ALL[..10]));
+}
+
+/// journal/bugs/seeds-of-all-operations-on-files.md has what each of them has shown.
+#[test]
+fn so_it_is_in_the_seeds_that_have_failed() {
+    let doubled = [10_145, 15_133, 20_023, 22_186, 22_567];
+    let left_out = [10_317, 20_354, 21_633, 21_922, 22_064, 22_369];
+    let halted = [20_223, 20_565, 21_125, 21_317];
+    let marked_wrongly = [10_065, 11_319, 12_119, 13_029, 13_280, 14_013, 21_544];
+    for seed in [&doubled[..], &left_out, &halted, &marked_wrongly].concat() {
+        println!("seed {seed}");
+        accounting::run(seed, &ALL[..10]);
+    }
+    [30_569, 31_718, 31_763].into_iter().for_each(|seed| accounting::run(seed, &ALL));
+}
+
+#[test]
+fn so_it_is_if_truncations_leave_holes() {
+    run_seeds(|seed| accounting::run(seed, &ALL));
 }

@@ -41,6 +41,8 @@ pub enum Operation {
     Compress,
     /// A file is truncated without a copy, while nothing that was read is needed.
     Truncate,
+    /// That is also done under a writer that does not append.
+    LeaveHole,
 }
 
 /// What shows that a record may have been destroyed.
@@ -48,6 +50,8 @@ pub enum Operation {
 pub enum Sign {
     /// A copy of the file of this writer.
     Copy(usize),
+    /// The file with this inode has other bytes than it had.
+    Truncated(u64),
     Other,
 }
 
@@ -87,6 +91,8 @@ pub struct Site {
     pub destroyed: Vec<(u32, Sign)>,
     /// Whether anything has happened that may have destroyed a record.
     pub may_have_lost: bool,
+    /// How many truncations will show a second time, as a hole. That looks the same as if the file had been truncated again.
+    pub holes: u32,
     pub is_paused: bool,
 }
 
@@ -107,6 +113,7 @@ impl Site {
             count: 0,
             destroyed: Vec::new(),
             may_have_lost: false,
+            holes: 0,
             is_paused: true,
         };
         ["a.log", "b.log"].into_iter().for_each(|name| site.add_writer(name.into()));
@@ -250,6 +257,7 @@ impl Site {
         if copy.is_complete {
             println!("{} is truncated after its copying", writer.name);
             self.may_have_lost = true;
+            self.holes += u32::from(!writer.appends);
             return writer.file.set_len(0).unwrap();
         }
         println!("the rest of {} is copied", writer.name);
@@ -285,7 +293,10 @@ impl Site {
 
     pub fn delete(&mut self, name: &str) {
         println!("{name} is deleted");
-        let inode = self.folder.join(name).metadata().unwrap().ino();
+        let metadata = self.folder.join(name).metadata().unwrap();
+        let inode = metadata.ino();
+        // Without that file, the folder is as if it had been deleted with no record unread.
+        self.destroyed.retain(|it| it.1 != Sign::Truncated(inode) || metadata.nlink() > 1);
         self.stragglers.retain(|it| it.metadata().unwrap().ino() != inode);
         fs::remove_file(self.folder.join(name)).unwrap();
     }
@@ -317,21 +328,25 @@ impl Site {
         // Their newlines may be destroyed.
         self.unterminated.clear();
         let (before, number) = (self.existing(), self.random.usize(..self.writers.len()));
-        let mut leaves_sign = true;
+        let mut sign = Some(Sign::Other);
         if self.allows(Operation::Compress) && self.random.bool() {
             let rotated = self.rotated_names();
             let Some(name) = self.random.choice(rotated) else { return };
             self.compress(&name);
-        } else if self.allows(Operation::Truncate) && self.writers[number].appends {
+        } else if self.allows(Operation::Truncate)
+            && (self.writers[number].appends || self.allows(Operation::LeaveHole))
+        {
             let name = self.writers[number].name.clone();
             println!("{name} is truncated without a copy");
-            leaves_sign = !self.records_in(&name).is_disjoint(read);
+            let inode = self.writers[number].file.metadata().unwrap().ino();
+            sign = (!self.records_in(&name).is_disjoint(read)).then_some(Sign::Truncated(inode));
+            self.holes += u32::from(!self.writers[number].appends);
             self.writers[number].unwritten.clear();
             self.writers[number].file.set_len(0).unwrap();
         }
         self.may_have_lost = true;
-        let destroyed = (&before - &self.existing()).into_iter().filter(|_| leaves_sign);
-        self.destroyed.extend(destroyed.map(|it| (it, Sign::Other)));
+        let destroyed = (&before - &self.existing()).into_iter();
+        self.destroyed.extend(destroyed.filter_map(|it| Some((it, sign?))));
     }
 }
 

@@ -295,12 +295,13 @@ impl<'a> Account<'a> {
         if facts.first_span.is_some() || is_due {
             return Some(Newcomer { family, is_rotated, seen, known: None });
         }
-        if !is_rotated || !seen.is_idle() {
-            // It may be all that was copied of a file that has had no span until now.
+        if !is_rotated || !seen.is_idle() || self.may_end_a_line(&family, &seen) {
+            // It may be all that was copied of a file that has had no span until now, or none behind its hole.
             let live = self.listing().entries.get(&family).filter(|it| it.length > entry.length);
             let is_copy = is_rotated
                 && !has_waited
-                && live.is_some_and(|it| self.may_be_truncated(&family, it, &seen));
+                && live
+                    .is_some_and(|it| facts.hole > 0 || self.may_be_truncated(&family, it, &seen));
             self.leave_unplaced(&seen, if is_copy { Verdict::Undecided } else { Verdict::Pending });
         }
         if !is_rotated || earlier.is_some() {

@@ -50,6 +50,8 @@ pub struct Facts {
     pub is_cut: bool,
     /// It begins with just one newline, which may be the last of the file before it.
     pub begins_with_newline: bool,
+    /// It is JSON, and lacks more than a newline at its end. That is known along with `end`.
+    pub is_torn: bool,
     /// It has a span, or else some whole line or record that is not empty.
     pub has_content: bool,
     /// The anchor of its first span.
@@ -253,6 +255,8 @@ impl Reading {
         facts.tail = last.map(|it| sample(file, it)?.ok_or_else(changing)).transpose()?;
         if end {
             facts.end = self.end(facts.start..length)?;
+            facts.is_torn = format == Format::OtlpJson
+                && !read(file, length.saturating_sub(2)..length)?.trim_ascii_end().ends_with(b"}");
         }
         // It may have been truncated and filled again between two of these reads.
         match &facts.first_span {

@@ -92,6 +92,16 @@ impl Inventory {
             || is_timed && !holding.seen.is_idle()
     }
 
+    /// The first byte that the file of `holding` must keep, if its stream is needed from this `offset` on. Only the anchors tell
+    /// a copy whose inode no cluster has recorded, so nothing of that may be freed.
+    pub fn needed_byte(&self, holding: &Holding, offset: Offset) -> u64 {
+        let is_recorded = |id| self.0.holder(id).is_some() && !self.0.stand_ins.contains(&id);
+        match holding.extent.file.is_some_and(is_recorded) {
+            true => holding.extent.byte_at(offset).min(holding.bytes().end),
+            false => 0,
+        }
+    }
+
     /// The files that have no extent yet, but may get one.
     pub fn awaited(&self) -> impl Iterator<Item = &str> {
         self.0.unplaced.keys().map(String::as_str)

@@ -102,7 +102,7 @@ struct Known<'a> {
     checksums: Vec<Sample>,
     /// It has had at least so many bytes that matter.
     length: u64,
-    /// It is open, the leader's cursor is among the checksums, and nothing before that is needed.
+    /// It is open, and no block of it is needed: the leader's cursor is among the checksums and has passed the last, or there is none yet.
     is_spent: bool,
 }
 
@@ -214,6 +214,7 @@ impl<'a> Search<'a> {
                 known.checksums.push(Sample { bytes, checksum: indexed.check });
                 known.is_spent = progress.needed_from >= progress.claimed();
             }
+            known.is_spent |= indexed.offset <= extent.offset;
         }
         all
     }
@@ -256,7 +257,13 @@ impl<'a> Search<'a> {
     }
 
     fn compare(&mut self, seen: &Seen, known: &Known) -> io::Result<Comparison> {
-        self.examiner.check(seen, &known.checksums).map(Comparison)
+        let mut findings = self.examiner.check(seen, &known.checksums)?;
+        // A file that has vanished has checksums beyond what was read of it. A copy need not have those bytes.
+        if seen.facts.length >= known.length && findings.contains(&Finding::Same) {
+            let unread = findings.iter_mut().filter(|it| **it == Finding::BeyondEnd);
+            unread.for_each(|it| *it = Finding::InHole);
+        }
+        Ok(Comparison(findings))
     }
 
     /// Looks for the inode of a `known` file, or for the name of one that has never been seen.

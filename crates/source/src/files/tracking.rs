@@ -313,6 +313,11 @@ impl Tracker {
         let stored_open = stored.streams.iter().filter_map(|it| Some(it.open_extent()?.1));
         let stored_open = stored_open.map(|id| (id, stored.files[&id].clone())).collect();
         let losses = losses.into_iter().map(|it| it.1).collect();
+        let has_moved = |(id, file): &(&FileId, &KnownFile)| {
+            is_home
+                && found.holders.get(id).is_some_and(|it| Some(it.seen.entry.inode) != file.inode)
+        };
+        let stand_ins = stored.files.iter().filter(has_moved).map(|it| *it.0).collect();
         let is_home = is_home || matches!(purpose, Purpose::Follow { .. });
         Ok(View {
             map,
@@ -322,6 +327,7 @@ impl Tracker {
             is_home,
             is_revised,
             stored_open,
+            stand_ins,
             stored_file_count: stored.file_count,
             unplaced,
             losses,

@@ -1,6 +1,6 @@
 //! What one look at the folder has found.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use etg_core::{FileChain, FileId, FileMap, KnownFile, StreamState, Usage};
@@ -29,6 +29,8 @@ pub struct View {
     pub is_revised: bool,
     /// The files that are open in the stored map, if `map` may differ from that.
     pub stored_open: BTreeMap<FileId, KnownFile>,
+    /// The files that are held by another inode than that map has.
+    pub stand_ins: BTreeSet<FileId>,
     /// How many IDs that map has given to files.
     pub stored_file_count: u64,
     /// The files that have no extent yet, but may get one.

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use etg_core::{Extent, FileMap, KnownFile, StreamState, Usage};
-use etg_source::{Change, Files, Followed, Naming, PackedMap, Query, Source};
+use etg_source::{Change, Files, Followed, Naming, PackedMap, Query, Source, SourceError};
 use etg_span::Format;
-use etg_stream::{Cursor, Framing, StreamId};
+use etg_stream::{Cursor, Framing, Interval, StreamEnd, StreamId};
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use futures::StreamExt;
 
 use super::{LINE, Maps, Site, SlowMaps, collector};
 
@@ -325,6 +326,117 @@ async fn a_truncation_without_a_copy_is_seen_before_anything_was_indexed_althoug
     site.write("a.log", &("\0".repeat(LINE.len()) + &line('b')));
     let placed = site.placed().await;
     assert!(placed == [("a.log".into(), LENGTH..2 * LENGTH)], "the hole is read as part of a line");
+}
+
+/// So many lines of distinct traces. 400 are longer than all checksums of a file together.
+fn numbered(count: usize) -> String {
+    (0..count).map(|it| LINE.replacen('a', &format!("{it:04x}"), 1)).collect()
+}
+
+/// `text` with a hole of so many `bytes` at its start.
+fn freed(text: &str, bytes: usize) -> String {
+    "\0".repeat(bytes) + &text[bytes..]
+}
+
+#[tokio::test]
+async fn a_copy_is_not_read_again_when_its_start_is_freed_beside_a_compressed_backup() {
+    let (site, text) = (Site::with_line(&["a.log"], true, &numbered(10)).await, numbered(400));
+    site.make("a.log.2.gz", gzip(&numbered(20)));
+    site.make("a.log.1", &text);
+    site.write("a.log", "");
+    let placed = site.placed().await;
+    assert_eq!(placed, [("a.log.1".into(), 0..text.len() as u64)]);
+    site.write("a.log.1", &freed(&text, text.len() - 600));
+    assert_eq!(site.placed().await, placed);
+}
+
+#[tokio::test]
+async fn nothing_may_be_freed_of_a_file_that_is_back_until_a_cluster_has_seen_it() {
+    let site = Site::new(&["a.log"], true).await;
+    site.rename("a.log", "a.log.1");
+    site.make("a.log", line('b'));
+    site.placed().await;
+    fs::remove_file(site.path("a.log.1")).unwrap();
+    site.make("a.log.1", LINE);
+    let needed_byte = async || {
+        let files = collector(&site).inventory().await.unwrap();
+        files.needed_byte(&files.holdings().next().unwrap(), LENGTH)
+    };
+    assert_eq!(needed_byte().await, 0);
+    site.placed().await;
+    assert_eq!(needed_byte().await, LENGTH);
+}
+
+#[tokio::test]
+async fn an_original_that_is_back_is_read_at_once_although_the_start_of_its_backup_was_freed() {
+    let site = Site::with_line(&["a.log"], true, &numbered(10)).await;
+    site.make("a.log.2", numbered(200));
+    site.make("next", "");
+    site.rename("next", "a.log");
+    site.placed().await;
+    site.write("a.log.2", &freed(&numbered(200), 3_000));
+    site.make("a.log.1", numbered(400));
+    ["a.log.1", "a.log.2"].into_iter().for_each(|it| site.make_idle(it));
+    assert_eq!(site.placed().await, [("a.log.1".into(), 0..numbered(400).len() as u64)]);
+}
+
+#[tokio::test]
+async fn a_file_that_has_only_the_last_newline_of_another_is_needed_until_a_cluster_has_seen_it() {
+    let site = Site::new(&["a.log"], true).await;
+    site.write("a.log", lines("ab").trim_end());
+    site.rename("a.log", "a.log.2");
+    site.make("a.log.1", "\n");
+    ["a.log.1", "a.log.2"].into_iter().for_each(|it| site.make_idle(it));
+    assert!(collector(&site).inventory().await.unwrap().awaited().eq(["a.log.1"]));
+    site.placed().await;
+    assert_eq!(collector(&site).inventory().await.unwrap().awaited().count(), 0);
+}
+
+#[tokio::test]
+async fn a_file_that_is_being_put_back_is_not_ended_by_the_newline_of_a_younger_one() {
+    let (site, text) = (Site::new(&["a.log"], true).await, lines("ab"));
+    site.rename("a.log", "a.log.2");
+    site.make("a.log", line('c'));
+    site.placed().await;
+    fs::remove_file(site.path("a.log.2")).unwrap();
+    site.make("a.log.2", &text[..LINE.len() + 5]);
+    site.make("a.log.1", "\n");
+    site.placed().await;
+    site.write("a.log.2", &text);
+    let placed = site.placed().await;
+    assert!(placed.contains(&("a.log.2".into(), LENGTH..2 * LENGTH)), "{placed:?}");
+}
+
+#[tokio::test]
+async fn a_truncation_is_awaited_after_a_copy_whose_hole_has_left_it_no_span() {
+    let site = Site::with_line(&["a.log"], true, &lines("ab")).await;
+    let rest = freed(&lines("ab"), LINE.len() + 9);
+    site.make("a.log.1", &rest);
+    site.write("a.log", &(rest + &line('c')));
+    assert!(site.ask(&collector(&site)).await.unwrap().is_none());
+}
+
+/// Only the leader's cursor can tell the copy, and this collector has not been asked for the ends yet.
+#[tokio::test]
+async fn a_read_does_not_halt_before_the_copy_of_a_freed_file_is_looked_for() {
+    let (site, length) = (Site::with_line(&["a.log"], true, &numbered(400)).await, 12_000);
+    site.make("a.log.1", freed(&numbered(400), 6_000));
+    site.write("a.log", "");
+    let (from, until) = (Cursor::at(9_000), StreamEnd::at(length));
+    let (files, intervals) = (collector(&site), [Interval { stream: StreamId(0), from, until }]);
+    let error = files.open(&intervals, 0).next().await.unwrap().1.err().unwrap();
+    assert!(!matches!(error, SourceError::Changed(_)), "{error}");
+}
+
+#[tokio::test]
+async fn a_backup_that_has_all_that_was_read_of_a_vanished_file_is_no_further_loss() {
+    let site = Site::with_line(&["a.log"], true, &numbered(400)).await;
+    site.make("next", line('b'));
+    site.rename("next", "a.log");
+    site.placed().await;
+    site.make("a.log.1", numbered(10));
+    site.placed().await;
+    assert_eq!(site.losses().await, 1);
 }
 
 #[tokio::test]

@@ -61,7 +61,10 @@ impl Account<'_> {
                         .map(|it| it.whole)
                         .filter(|&it| it >= extent.byte_at(progress.claimed()));
                     match whole.filter(|_| self.found.others.iter().any(is_packed)) {
-                        Some(whole) => self.close_at(stream, whole),
+                        Some(whole) => {
+                            self.close_at(stream, whole);
+                            self.sample_end(id, &copy);
+                        }
                         None => self.close(stream, &copy),
                     }
                 }

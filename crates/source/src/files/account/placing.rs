@@ -180,16 +180,29 @@ impl Account<'_> {
         let holders = self.found.holders.values().map(|it| &it.seen);
         let own = self.found.others.iter().filter(|it| it.copy_of.is_none()).map(|it| &it.seen);
         let (born, rank) = (seen.entry.inode.born_nanos, rank_in(family, &seen.entry.name));
-        holders.chain(own).filter(|it| it.facts.length > 0).any(|next| {
-            let Some(next_rank) = rank_in(family, &next.entry.name) else { return false };
-            // A file that is younger than its successor is being put back.
-            let is_later = match born.zip(next.entry.inode.born_nanos) {
-                Some((born, next)) if born < next => true,
-                Some((born, next)) if born > next && !seen.is_idle() => false,
-                _ => Some(next_rank) > rank,
-            };
-            is_later && (next.facts.begins_with_newline || seen.idle >= UNFINISHED_MAX)
+        let mut kin = holders.chain(own).filter(|it| rank_in(family, &it.entry.name).is_some());
+        let births = |next: &Seen| born.zip(next.entry.inode.born_nanos);
+        let outranks = |next: &Seen| rank_in(family, &next.entry.name) > rank;
+        // A file that is younger than a successor is being put back.
+        let is_older = |next: &Seen| births(next).is_some_and(|(born, next)| born > next);
+        if !seen.is_idle() && kin.clone().any(|it| outranks(it) && is_older(it)) {
+            return false;
+        }
+        kin.any(|next| {
+            let is_later = births(next).is_some_and(|(born, next)| born < next) || outranks(next);
+            is_later
+                && next.facts.length > 0
+                && (next.facts.begins_with_newline && !seen.facts.is_torn
+                    || seen.idle >= UNFINISHED_MAX)
         })
+    }
+
+    /// Whether a file of this `family` that was `seen` may have the last newline of another, which the stored map has yet to close.
+    pub(super) fn may_end_a_line(&self, family: &str, seen: &Seen) -> bool {
+        let open = self.stored.streams.iter().filter_map(|it| self.holder(it.open_extent()?.1));
+        let mut rotated = open.filter(|it| it.entry.name != family && !it.ends_whole());
+        seen.facts.begins_with_newline
+            && rotated.any(|it| rank_in(family, &it.entry.name).is_some())
     }
 
     /// Ends the open extent of the file `id` where its `copy` does, and begins another. If the file is truncated after all, the

@@ -119,7 +119,8 @@ impl Search<'_> {
             // and for a file of version 15, which may also be on its way back.
             let is_likely = match known.chain {
                 _ if known.is_spanless() => false,
-                Some(_) => has_all && (is_truncated || known.file.anchors.is_empty()),
+                Some(_) if known.file.anchors.is_empty() => has_all,
+                Some(_) => has_all && is_truncated && !self.is_live(&seen.entry.name),
                 None if known.file.anchors.is_empty() && !self.is_live(&seen.entry.name) => {
                     has_all && seen.facts.length == known.length
                         || !seen.is_idle()

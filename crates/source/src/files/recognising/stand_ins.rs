@@ -72,8 +72,9 @@ impl Search<'_> {
             it.seen.facts.gzip.is_some()
                 && it.copy_of.as_ref().is_some_and(|it| it.id == Some(known.id))
         };
-        // The hole that a truncation leaves ends where the file did, which is not before the end of its copy.
+        // The hole that a truncation leaves ends where the file did, which is not before the end of its copy or of what was read.
         let is_freed = freed.is_some_and(|freed| match &copy {
+            _ if freed.seen.facts.hole < known.length && freed.seen.facts.hole > 0 => true,
             Some((_, copy)) => freed.seen.facts.hole < copy.facts.length,
             // If the hole has needed bytes, the store may be a restored one, and an operator must give them up.
             None => {
@@ -96,6 +97,10 @@ impl Search<'_> {
             Some(place) => {
                 let Other { seen, .. } = found.others.remove(place);
                 found.holders.insert(known.id, self.compare(&seen, known)?.holder(seen, known));
+                if is_freed {
+                    // It may be a backup, whose original is back.
+                    return self.find_stand_in(known, found);
+                }
             }
             None => found.remnants.extend(copy.map(|it| (known.id, it.1))),
         }
