@@ -163,7 +163,8 @@ fn looks_as_old_as_a_forgotten_span<'a>(
 }
 
 /// A span began its duration before it entered, at the latest. A stop of the intake uses up no lookback, so a longer span
-/// may go without the mark if its trace has the mark for that stop, and all its spans from before its error.
+/// may go without the mark if its trace has the mark for that stop, and all its spans from before its error. So may an older
+/// span if its trace has all those and was sampled first, as it then has the lookback of its trigger, or takes its sampled output.
 pub fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
     evidence.each_intact(|history, trace, error| {
         let spans = || trace.spans.iter().map(|&it| &history.spans[it]);
@@ -193,9 +194,13 @@ pub fn other_marks_are_truthful(evidence: &Evidence) -> Result<(), String> {
             false => {
                 let has_earlier_spans =
                     || history.entries().all(|(it, at)| at > error || trace.spans.contains(&it));
+                let layout = &evidence.scenario.layout;
+                let may_reach_further = layout.analysis.policies.is_some() || layout.may_keep();
                 (longest <= evidence.most.lookback
                     || trace.is_marked(Doubt::ReceiverOutage) && has_earlier_spans())
-                    && (!is_exact || oldest <= evidence.most.lookback + 2 * VAGUENESS_MAX)
+                    && (!is_exact
+                        || oldest <= evidence.most.lookback + 2 * VAGUENESS_MAX
+                        || may_reach_further && has_earlier_spans())
             }
         };
         is_length_marked_rightly && (is_large || !trace.is_marked(Doubt::TooLargeToHold))
