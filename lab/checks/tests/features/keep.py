@@ -15,7 +15,8 @@ from collections.abc import Callable
 from functools import partial
 
 from connectors.common import HOME, start
-from harness import ETG, attributes, background, field, listens, now, option, say, until
+from entries import Entries
+from harness import ETG, attributes, background, field, give_up, listens, now, option, say, until
 from joined import FLAKY, STORE
 from record import Span, Trace, parse
 from stage import EXPORTER_FAILS, Stage
@@ -68,13 +69,18 @@ def on_the_page(traces: list[Trace]) -> None:
 def by_condition(customer: int) -> None:
     began = now()
     done = keep("--where", f'attributes["customer"] == {customer}', "--since", f"{SINCE}s")
+    ended = now()
+    until(lambda: KNOWS_ENTRY or entries.read_until > ended, 120) or give_up("the log's segments cannot be read")
     for it in [it for it, number in list(customers.items()) if number == customer]:
         trace = record.traces[it]
-        entered_at = stage.acknowledged_at.get(trace.spans[1].id, now())
-        if entered_at > began - SINCE - 3:
+        acknowledged_at = stage.acknowledged_at.get(trace.spans[1].id, ended)
+        entered_at = [acknowledged_at] if KNOWS_ENTRY else entries.times.get(trace.spans[1].id, [ended])
+        if max(entered_at) > began - SINCE - 3:
             allowed.add(it)
-        if done.returncode == 0 and trace.began_at > now() - SINCE and entered_at < began:
+        if done.returncode == 0 and trace.began_at > ended - SINCE and min(entered_at) < began:
             confirm([it])
+        if any(acknowledged_at < edge < max(entered_at) for edge in (began, began - SINCE - 3)):
+            queued.add(it)
     done.returncode and say("etg keep --where has failed:", done.stderr[-200:])
 
 
@@ -145,7 +151,7 @@ def tick() -> None:
         begin_asked("too old")
     if random.random() < 0.1:
         begin_consumer(LINKS_MAX + 20 if random.random() < 0.05 else 3)
-    if random.random() < 0.01 and KNOWS_ENTRY:
+    if random.random() < option("conditions", 0.01):
         ask(partial(by_condition, random.randrange(CUSTOMERS)))
 
 
@@ -186,6 +192,7 @@ stage = Stage(settings, ["--early"] * option("early", 0))
 record, allowed, wanted, askers = stage.record, set[str](), list[Trace](), list[threading.Thread]()
 shapes, customers, linked_by = dict[str, str](), dict[str, int](), dict[str, str]()
 confirmed_at, sampled_at, durations = dict[str, float](), dict[str, float](), list[float]()
+entries, queued = Entries("customer"), set[str]()
 start(ETG, "query", "--store", STORE, "--listen", f"127.0.0.1:{PAGE}", log="page.log", env=FLAKY)
 until(lambda: listens(PAGE), 60)
 background(follow_sampled)
@@ -210,6 +217,7 @@ for it in [it for it in exported if not EXPORTER_FAILS and any(len(stage.arrival
     if not (option("early", 0) and it in record.marks):
         record.note("at the backend with a span twice", it, shapes.get(it, ""))
 say(f"The slowest of {len(durations)} commands took {max(durations):.1f} s. Kept:", dict(Counter(shapes.get(it) for it in sampled)))
+say(f"{len(queued)} traces were in a Collector's queue at an end of the time that a condition was for")
 for finding, examples in record.findings.items():
     say(f"{finding}:", dict(Counter(shapes.get(it[:32]) for it in examples)))
 stage.judge_waits("kept", {it: sampled_at[it] - confirmed_at[it] for it in sampled & confirmed_at.keys() if shapes[it] == "over"}, 15)
