@@ -18,6 +18,9 @@ The manifest has the files' first positions, and the traces that may have spans 
 An independent check of this fix found two faults in it. The sample came from the rotated files, so those of an earlier run shifted live files that began level (FF1). The live files are now asked first.
 And the mark went to whole windows, the first of which has most of a backlog (FF4). It now goes by each trace's errors, unless policies sample traces too.
 
+If the rotated files were all deleted, the folder has no sign of them. So the first and the last 64 KiB of each file are compared with those of the others. If a file ends with their traces and begins with none, the streams are aligned by their traces, and stay as they are if that shows no shift.
+Streams that keep the reach are never shifted by this, as no reading finds more of their traces than the level one.
+
 **Options that were not taken.** These were rejected on paper.
 
 - Refusing every such store. A folder whose files rotate by size could then never get a new store with the default reach.
@@ -26,7 +29,7 @@ And the mark went to whole windows, the first of which has most of a backlog (FF
 
 **Cost.** Making such a store reads the rotated and live files up to six times. Some starts that were accepted are now refused, and need `--reach-time`.
 
-**What remains.** A sample bounds a shift only to within the reach that its traces leave unused. Rotated files that were all deleted leave no sign. One that is named like a further writer, as `web-1.log` is, begins at 0 as a stream of its own, and so does a partition that is added later.
+**What remains.** A sample bounds a shift only to within the reach that its traces leave unused. Rotated files that were all deleted go unnoticed in protobuf, if the files end with different traces, or if several have rotated at the same moment. One that is named like a further writer, as `web-1.log` is, begins at 0 as a stream of its own, and so does a partition that is added later.
 [A stream that is opened again](us1-lines-after-the-end-are-skipped.md) and [a change of policies](po6-new-policies-judge-old-traces.md) are as before.
 
-**Tests.** `program`'s `level_streams::`, and the last three of `kafka::retention::`.
+**Tests.** `program`'s `level_streams::`, and the last three of `kafka::retention::`. `so_is_one_whose_producer_is_behind` is expected to fail.

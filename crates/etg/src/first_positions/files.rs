@@ -11,7 +11,7 @@ use etg_span::{Format, otlp};
 use etg_store::Manifest;
 use etg_stream::Position;
 
-use super::{Past, Readings, Sample, align, positions_after};
+use super::{Past, Readings, Sample, align, late_start, positions_after};
 
 /// A file is a copy of another, or a link to it, if that begins with so many of its bytes.
 const HEAD_BYTES: u64 = 64 << 10;
@@ -21,7 +21,9 @@ pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Res
     let (names, format) = (&manifest.streams, manifest.input);
     check_no_stream_is_rotated(folder, manifest, reach)?;
     let histories = History::of_all(folder, names)?;
-    if histories.iter().all(|it| it.paths.len() == 1 && !it.has_unreadable_start) {
+    let seem_level = histories.iter().all(|it| it.paths.len() == 1 && !it.has_unreadable_start);
+    let paths = Vec::from_iter(names.iter().map(|it| folder.join(it)));
+    if seem_level && !late_start::is_seen(&paths, format)? {
         return Ok(Vec::new());
     } else if names.len() == 1 {
         return Ok(vec![Position(0)]);
@@ -51,6 +53,9 @@ pub async fn of_files(folder: &Path, (manifest, reach): (&Manifest, u64)) -> Res
         is_all_read: false,
     };
     let by_live_files = align(&live, &readings, (names, reach)).await;
+    if seem_level && !by_live_files.as_ref().is_ok_and(|it| it.iter().any(|&shift| shift != 0)) {
+        return Ok(Vec::new());
+    }
     let most = skipped.iter().copied().max().unwrap_or(0);
     let readings = Readings {
         lengths: past.streams.iter().map(|it| sum(it)).collect(),

@@ -13,6 +13,7 @@
 //! Otherwise the store is refused.
 
 mod files;
+mod late_start;
 mod sample;
 mod topic;
 

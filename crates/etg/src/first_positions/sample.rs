@@ -40,6 +40,11 @@ impl Sample {
         Ok(())
     }
 
+    /// Its traces, in no order.
+    pub fn traces(&self) -> impl Iterator<Item = TraceId> {
+        self.places.keys().copied()
+    }
+
     /// The number of its traces.
     pub fn len(&self) -> usize {
         self.places.len()

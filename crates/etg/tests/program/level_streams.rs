@@ -96,8 +96,26 @@ fn the_files_of_an_earlier_run_shift_no_live_file_and_mark_only_the_first_traces
     assert_eq!(marks.matches("is possibly incomplete").count(), 1, "{marks}");
 }
 
+/// The second producer has joined in later, and has padded its stream as the reach demands.
+#[test]
+fn level_streams_that_begin_with_other_traces_are_neither_shifted_nor_marked() {
+    let world = world_with([&[("s00.log", 0..9_000)], &[("s01.log", 300_000..303_000)]]);
+    world.append(1, lines(1, 3_000..9_000));
+    world.run(FLAGS);
+    let mut cat = world.etg("cat --store store --format lines");
+    let (output, marks) = (String::from_utf8(cat.succeeds().stdout()).unwrap(), cat.stderr());
+    assert_eq!((output.matches("a8800|").count(), marks.contains("incomplete")), (2, false));
+}
+
 #[test]
 fn a_stream_whose_rotated_files_are_all_deleted_is_aligned_too() {
     let world = world_with([&[("s00.log", 30_000..33_000)], &[("s01.log", 0..33_000)]]);
     assert_whole_from(&world, [33_000; 2], 30_000);
+}
+
+/// The first producer is 6,000 lines behind when the store is made, so the files end with different traces too.
+#[test]
+fn so_is_one_whose_producer_is_behind() {
+    let world = world_with([&[("s00.log", 30_000..33_000)], &[("s01.log", 0..39_000)]]);
+    assert_whole_from(&world, [33_000, 39_000], 30_000);
 }
