@@ -8,4 +8,6 @@
 
 **Cause.** All copies share one report, which only one of them writes. The assembler sees only that one's version.
 
-**What is left to try.** Have the reporting copy give the lowest version of its team, by the members' heartbeats. There was no attempt, and there is no test yet.
+**What is left to try.** Have the reporting copy give the lowest version of its team, by the members' heartbeats. There was no attempt.
+
+**Test.** `upgrades::an_older_copy_of_an_exporter_holds_the_version_although_a_newer_one_reports`, which is expected to fail.

@@ -16,4 +16,4 @@
 
 **Cost.** If a pod loses its spans while its peer's verdict is provisional, those traces soon say "No span from …" without a mark. A new leader takes every verdict for sure.
 
-**Tests.** The planner's `peers_do_not_stay_usual_by_chance` and `a_peer_that_has_surely_sent_most_spans_stays_usual_through_any_loss`.
+**Tests.** The planner's `peers_do_not_stay_usual_by_chance` and `a_peer_that_has_surely_sent_most_spans_stays_usual_through_any_loss`. `nor_does_one_whose_first_ten_traces_have_all_had_its_span` is expected to fail.

@@ -30,6 +30,6 @@ Both limits go by the bytes in flight, so no size suits every link. A longer res
 **Cost.** With ten requests in flight, one Collector carries about 30 MB/s to a bucket of 0.3 s, and 10 MB/s to one of 1 s. It carried 24 MB/s to the first in one run. The former file had several times that for usual spans. The file says when to change the size.
 
 **What remains (FA6).** A Collector passes a large request on as it came. With requests of 8,000 spans from an agent and a link of 20 Mbit/s, the backlog still never drains. Its traces are marked. A longer `timeout` cures that, and costs the quick failover.
-A receiver could read a sender's uploads one after another once some were cut off, but HTTP/2's window of 4 MiB lets all of them flow whether or not they are read. That was not tried. No test in CI shows it, as it takes a shaped link and minutes.
+A receiver could read a sender's uploads one after another once some were cut off, but HTTP/2's window of 4 MiB lets all of them flow whether or not they are read. That was not tried. `sender_configs::a_collector_delivers_an_agents_large_request_over_a_slow_link` shows it with one request, and is expected to fail.
 
 **Tests.** `program sender_configs::a_collectors_backlog_fits_the_smallest_receiver`, `receiver::hostile::a_full_batch_under_a_long_command_line_is_accepted`, and `a_request_that_expands_too_much_becomes_records_that_do_not`.

@@ -2,8 +2,9 @@
 //!
 //! A paused receiver stands for a lost machine. It is the harder case, as its kernel goes on answering.
 
-use std::io::Read;
-use std::net::TcpStream;
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use etg_harness::{
@@ -12,7 +13,7 @@ use etg_harness::{
 use etg_otlp::ExportTraceServiceRequest;
 use prost::Message;
 
-use crate::harness::{Node, Process, World, http_get, wait_for};
+use crate::harness::{Node, Process, World, http_get, linger, wait_for};
 use crate::receiver::TLS_FLAGS;
 use crate::receiver_faults::{acknowledged, start};
 use crate::up_receiving::{agent, assert_exactly_once, deliver, request, up};
@@ -142,6 +143,54 @@ fn a_collectors_backlog_fits_the_smallest_receiver() {
     }
     let mut up = up(&world, &format!("--listen-otlp {target} --memory 64MiB"));
     assert_exactly_once(&world, &mut up, BATCHES);
+}
+
+/// An address that leads to `target`, at 1 MB a second for each connection. What is still on its way when a client gives up is lost.
+fn slow_link(target: String) -> String {
+    const CHUNK_BYTES: usize = 10_000;
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let relay = |client: &TcpStream, server: &TcpStream| {
+        let (chunks, on_their_way) = mpsc::channel::<Vec<u8>>();
+        std::thread::scope(|scope| {
+            scope.spawn(|| io::copy(&mut &*server, &mut &*client));
+            scope.spawn(move || {
+                let pace = |_: &_| std::thread::sleep(Duration::from_millis(10));
+                on_their_way.iter().inspect(pace).try_for_each(|it| (&*server).write_all(&it))
+            });
+            let mut chunk = [0; CHUNK_BYTES];
+            while let Ok(bytes @ 1..) = (&*client).read(&mut chunk) {
+                _ = chunks.send(chunk[..bytes].to_vec());
+            }
+            drop(chunks);
+            _ = server.shutdown(Shutdown::Both);
+        });
+    };
+    std::thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let server = TcpStream::connect(&target);
+            std::thread::spawn(move || server.map(|it| relay(&client, &it)));
+        }
+    });
+    address
+}
+
+/// The request takes over 5 s on the link, and the Collector gives each attempt 3 s.
+#[test]
+fn a_collector_delivers_an_agents_large_request_over_a_slow_link() {
+    let (world, target) = (World::new(0), free_address().unwrap());
+    let mut up = up(&world, &format!("--listen-otlp {target}"));
+    let [(_collector, address), _] = collectors(&world, COLLECTOR, &slow_link(target));
+    deliver(&agent(), &address, &request(0, 1));
+    world.await_status("the first spans", |it| it["counts"]["spans"].as_u64() > Some(0));
+    let mut large = ExportTraceServiceRequest::decode(&request(0, 2)[..]).unwrap();
+    let spans = &mut large.resource_spans[0].scope_spans[0].spans;
+    *spans = spans.drain(..).map(crate::full_disk::padded).collect();
+    deliver(&agent(), &address, &large.encode_to_vec());
+    linger(20);
+    let spans = world.json("status")["counts"]["spans"].as_u64();
+    assert!(spans > Some(50), "no attempt gets across the link");
+    assert_exactly_once(&world, &mut up, 1);
 }
 
 /// TLS lets the HTTP exporter choose HTTP/2, in which a timeout would close no connection.

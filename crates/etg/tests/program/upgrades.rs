@@ -11,7 +11,7 @@ use etg_otlp::proto::trace::v1::span::SpanKind;
 use etg_rpc::Node;
 use etg_rpc::grpc::{CallLimits, Credentials, Remote, Tls};
 use etg_rpc::protocol::Call;
-use etg_store::{Manifest, ReaderKind, ReaderReport};
+use etg_store::{ExporterName, Manifest, Member, ReaderKind, ReaderReport};
 use tokio::runtime::Runtime;
 
 use crate::harness::{Process, Sender, World, wait_for};
@@ -139,6 +139,23 @@ fn an_older_process_that_has_just_died_holds_the_version_until_it_has_been_unhea
         start_assembler(&world, "127.0.0.1:1")
             .runs_until("the new version", || version_of(&world) == NEWEST);
     }
+}
+
+/// All copies of an exporter share one report, which a newer copy has written. The older one has only its heartbeat.
+#[test]
+fn an_older_copy_of_an_exporter_holds_the_version_although_a_newer_one_reports() {
+    let world = unpack(15, "tenants");
+    date_reports(&world, "log/receivers", 11);
+    forget_readers(&world);
+    let exporter = ExporterName::Otlp("backend".into());
+    let older: Member = serde_json::from_str(r#"{"id":1,"beat":1,"beat_millis":1000}"#).unwrap();
+    with_store(&world, async |store| store.write_member(&exporter, &older).await).unwrap();
+    let assembler = start_assembler(&world, "127.0.0.1:1");
+    wait_for("the assembler's decision", || {
+        (version_of(&world) == NEWEST || assembler.stderr().contains("of an older release"))
+            .then_some(())
+    });
+    assert!(version_of(&world) == 15, "the version has risen beside the older copy");
 }
 
 #[test]

@@ -245,6 +245,14 @@ fn peers_do_not_stay_usual_by_chance() {
 }
 
 #[test]
+fn nor_does_one_whose_first_ten_traces_have_all_had_its_span() {
+    let mut peer = Lessons::new(Awaited::Callee);
+    peer.sample(10, 10, 0);
+    let verdict = (0..100).map(|_| peer.sample(100, 60, 40)).fold(None, |_, last| last);
+    assert!(!matches!(verdict, Some(Verdict::Usual | Verdict::Lossy)), "it is usual for a day");
+}
+
+#[test]
 fn a_peer_that_has_surely_sent_most_spans_stays_usual_through_any_loss() {
     let mut peer = Lessons::new(Awaited::Callee);
     assert_eq!(peer.sample(200, 170, 0), Some(Verdict::Usual));
