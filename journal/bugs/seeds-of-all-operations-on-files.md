@@ -12,9 +12,9 @@ Most take a file whose start is freed, as `etg positions` allows, after a rotati
 | 20023, 22567, 30569 | Records were read twice | The start of a copy was freed whose inode no map had | `etg positions` frees nothing of such a file |
 | 21633, 21922, 22064, 22369 | A cut left records out | A freed backup kept its place for one more look, although the longer original was back | The original takes over in the same look |
 | 20223, 21125 | The work halted | A hole had left a copy no span, so its original's truncation was not awaited | A fresh rotated file with a hole is awaited too |
-| 20565 | The work halted | Only the leader's newest cursor told the copy, and the collector that read had an older one | The read is retried until a revision has closed the file |
+| 20565, 40451, 43341 | The work halted | Only the leader's newest cursor told the copy, and the collector that read had an older one | The read is retried until a revision has closed the file |
 | 10317 | A record was not read | Its newline was all of the next file, which `etg positions` did not list | It is listed until the map has closed the first |
-| 20354, 31763 | A record was cut in two | A file that was half uncompressed, or a backup, was ended by another file's first newline | Not while it is younger than a successor and busy, nor if its JSON lacks more than a newline |
+| 20354, 31763, 42983, 44882 | A record was cut in two | A file that was half uncompressed, or a backup, was ended by another file's first newline | Not while it is younger than a successor and busy, nor if its JSON lacks more than a newline |
 | 31718 | A record was not read | A new live file with a hole passed for a truncated file's copy, by 512 bytes that all records share | A file under a live name is no such copy |
 | 13280 | A needless mark | A backup had all that was read of a vanished file, but not all that was sampled | That is no loss |
 

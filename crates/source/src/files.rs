@@ -413,31 +413,44 @@ impl Files {
                 break;
             }
         }
-        if matches!(reader, Err(SourceError::Changed(Change::Vanished)))
-            && self.is_awaited(&*self.last_view().await?, interval)
-        {
-            return Err(view::not_found());
+        if let Err(SourceError::Changed(change)) = &reader {
+            let view = self.last_view().await?;
+            if *change == Change::Vanished && self.is_awaited(&view, interval)
+                || self.may_have_copy(&view, interval)
+            {
+                return Err(view::not_found());
+            }
         }
         reader
     }
 
-    /// Whether the cluster waits for the missing file of `interval`, until that is lost for good. It also waits for the revision
-    /// that records a truncation. Only the leader's newest cursor may tell the copy, if the file's start was freed before.
-    fn is_awaited(&self, view: &View, Interval { stream, from, until }: &Interval) -> bool {
+    /// Whether the cluster waits for the missing file of `interval`, until that is lost for good.
+    fn is_awaited(&self, view: &View, Interval { stream, from, .. }: &Interval) -> bool {
         let extent = view.chain(*stream).ok().and_then(|it| it.extent_at(from.offset));
-        let may_have_copy = |it: &Extent| {
-            let is_truncated = it.file.is_some_and(|id| view.found.truncated.contains_key(&id));
-            let is_unknown = |it: &Other| it.copy_of.is_none() && it.seen.facts.hole > 0;
-            self.set.is_timed
-                && is_truncated
-                && it.end.is_none()
-                && !until.is_final
-                && view.found.others.iter().any(is_unknown)
+        self.revises(view)
+            && extent.is_some_and(|it| !it.is_lost_for_good && self.is_passing(view, it))
+    }
+
+    /// Whether the open file of `interval` may have been copied and truncated after its start was freed. Only the leader's newest
+    /// cursor can then tell the copy. The next revision either does, or places that file as a new one.
+    fn may_have_copy(&self, view: &View, Interval { stream, from, until }: &Interval) -> bool {
+        let open = view.chain(*stream).ok().and_then(FileChain::open_extent);
+        let is_gone = |(extent, id): (Extent, _)| {
+            extent.offset <= from.offset
+                && view.holder(id).is_none_or(|it| it.facts.hole > extent.byte_at(from.offset))
+        };
+        let is_unknown = |Other { seen, copy_of }: &Other| {
+            copy_of.is_none()
+                && seen.facts.hole > 0
+                && seen.facts.first_span.is_some()
+                && !seen.is_compressed()
+                && self.set.naming.is_related(&seen.entry.name)
         };
         self.revises(view)
-            && extent.is_some_and(|it| {
-                !it.is_lost_for_good && self.is_passing(view, it) || may_have_copy(it)
-            })
+            && self.set.is_timed
+            && !until.is_final
+            && open.is_some_and(is_gone)
+            && view.found.others.iter().any(is_unknown)
     }
 
     /// Whether `interval` is of an open file that has no anchor in `view`. Only the newest map then tells whether that was truncated.

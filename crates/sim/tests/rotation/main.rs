@@ -118,7 +118,9 @@ fn so_it_is_in_the_seeds_that_have_failed() {
         println!("seed {seed}");
         accounting::run(seed, &ALL[..10]);
     }
-    [30_569, 31_718, 31_763].into_iter().for_each(|seed| accounting::run(seed, &ALL));
+    [30_569, 31_718, 31_763, 40_451, 42_983, 43_341, 44_882]
+        .into_iter()
+        .for_each(|seed| accounting::run(seed, &ALL));
 }
 
 #[test]

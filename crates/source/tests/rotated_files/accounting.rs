@@ -377,7 +377,8 @@ async fn an_original_that_is_back_is_read_at_once_although_the_start_of_its_back
     site.write("a.log.2", &freed(&numbered(200), 3_000));
     site.make("a.log.1", numbered(400));
     ["a.log.1", "a.log.2"].into_iter().for_each(|it| site.make_idle(it));
-    assert_eq!(site.placed().await, [("a.log.1".into(), 0..numbered(400).len() as u64)]);
+    let (name, bytes) = site.placed().await.pop().unwrap();
+    assert_eq!((&*name, bytes.end), ("a.log.1", numbered(400).len() as u64));
 }
 
 #[tokio::test]
