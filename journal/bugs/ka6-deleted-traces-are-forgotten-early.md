@@ -19,4 +19,6 @@
 | Never give them up | Retention would delete stored traces to keep the records of deleted ones. The intake would then stop for good, as records expire by a clock that stands still while requests are refused |
 | Keep only the IDs, at 8 bytes a trace | It lasts some twenty times as long, and still ends. Copies of spans that were output would come again as late records, as their hashes are gone. It needs a new stored index that a rebuilt table reads too, and was not built |
 
+No option ends it. A burst can have any number of traces within the patience, and each needs some bits. So a bounded disk must at last either forget one or refuse requests, and senders drop what is refused for longer than their patience.
+
 **Tests.** `program::full_disk::no_deleted_trace_is_forgotten_for_another_program`. `nor_is_one_forgotten_for_the_records_of_a_burst` is expected to fail.
