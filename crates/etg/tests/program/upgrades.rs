@@ -152,7 +152,7 @@ fn an_older_copy_of_an_exporter_holds_the_version_although_a_newer_one_reports()
     with_store(&world, async |store| store.write_member(&exporter, &older).await).unwrap();
     let assembler = start_assembler(&world, "127.0.0.1:1");
     wait_for("the assembler's decision", || {
-        (version_of(&world) == NEWEST || assembler.stderr().contains("of an older release"))
+        (version_of(&world) == NEWEST || assembler.stderr().contains("exporter otlp-backend"))
             .then_some(())
     });
     assert!(version_of(&world) == 15, "the version has risen beside the older copy");
