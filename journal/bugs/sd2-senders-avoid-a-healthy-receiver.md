@@ -14,8 +14,7 @@ Only exposures hold traces for a sender that stays, and this seed's senders have
 A milder form was tried: no hold runs out until some span enters after the failure, if the receiver had claimed a slot. The script still failed, probably as its paused receiver has never had a request.
 To count such a receiver too would hold an idle cluster's trace for the patience when a spare receiver is lost. That history has the same log and reports as the script's until the pause ends, and its trace is due after the hold.
 
-**Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. The seed is frozen as `senders_avoid_a_receiver_that_looks_healthy`. For a while that passed, although it cut the same trace short: its sender happened to drop the request, which excuses the trace.
-Since receivers [write beside a check](../writes-in-flight.md), the request arrives again, and the scenario is a known failure too.
+**Tests.** The simulator's `senders::a_trace_stays_whole_while_its_senders_avoid_the_only_receiver_that_runs` is a known failure. So is the seed, which is frozen with two sets of latencies, as `senders_avoid_a_receiver_that_looks_healthy` and `senders_stay_at_a_paused_receiver`.
 
-`senders_avoid_a_receiver_that_looks_healthy` passes by chance since the leader polls for requests to keep traces, which shifts the simulator's latencies. The bug is not fixed.
-The same scenario fails with three of the next eight seeds for its latencies. One of those is frozen as `senders_stay_at_a_paused_receiver`, and is the known failure now.
+Those two passed or failed by chance whenever a change shifted the latencies. Their faults end after 316 s and their senders gave up after 300 s, and a dropped request excuses its trace. They now give up after 400 s, which is also declared, so nothing excuses
+a trace. With twelve sets of latencies, the scenario failed five times before and fails twelve times now.
