@@ -200,6 +200,12 @@ impl Lane {
         self.backlog.make_all_due();
     }
 
+    /// Its failures so far were probably the whole backend's.
+    pub fn forgive(&mut self) {
+        self.end_rests();
+        (self.failures, self.new_failures, self.window) = (0, 0, self.window.max(FIRST_WINDOW));
+    }
+
     /// Something of a flight was accepted.
     pub fn note_acceptance(&mut self) {
         if self.new_failures >= FAILURES_BEFORE_RESTING {

@@ -437,8 +437,8 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// If a tenant that `was_failing` is the first to be accepted for a while, the whole backend may be back. All others are then
-    /// tried at once, which also lets them share their readings. Their own backoffs would spread them over half a minute.
+    /// If a tenant that `was_failing` is the first to be accepted for a while, the whole backend may be back. All others then
+    /// start afresh, which also lets them share their readings. Their own backoffs would spread them over half a minute.
     fn note_acceptance(&mut self, was_failing: bool) {
         let now = Instant::now();
         let is_first = self.accepted_at.replace(now).is_none_or(|it| now - it > PATIENCE);
@@ -447,7 +447,7 @@ impl<'a> Dispatcher<'a> {
             && self.recovered_at.is_none_or(|it| now - it > PROBE_BACKOFF_MAX)
         {
             self.recovered_at = Some(now);
-            self.end_rests();
+            self.lanes.values_mut().for_each(Lane::forgive);
         }
     }
 

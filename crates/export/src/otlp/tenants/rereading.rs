@@ -18,6 +18,8 @@ use crate::trace::ExportedTrace;
 
 /// Failing tenants cause a reading this often at most, as it most likely leads to nothing.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// One in so many readings is for the tenant that has waited longest. It often opens a part for that tenant alone.
+const FAIR_TURN_INTERVAL: u64 = 8;
 /// A copying reads until it has so many bytes or has taken this long, and then writes an object for each tenant.
 const COPY_BYTES: usize = 4 << 20;
 const COPY_TIME: Duration = Duration::from_secs(2);
@@ -27,7 +29,7 @@ const BATCHES_MAX: usize = 8;
 impl Dispatcher<'_> {
     /// Begins to read what some tenant may send now.
     ///
-    /// Turns alternate between the oldest place and the tenant that has waited longest. The first lets tenants that lag catch up
+    /// Most turns go to the oldest place, and some to the tenant that has waited longest. The first lets tenants that lag catch up
     /// with the others, after which they share their readings. The second keeps one tenant's long backlog from delaying another's short one.
     pub(super) fn begin_resending(&mut self) {
         let now = Instant::now();
@@ -45,9 +47,9 @@ impl Dispatcher<'_> {
             }
         }
         let leaders = ready.iter().filter(|it| may_probe || !it.3);
-        let leader = match self.readings % 2 {
-            0 => leaders.min_by_key(|it| (it.3, it.2.start)),
-            _ => leaders.min_by_key(|it| it.4),
+        let leader = match (self.readings + 1) % FAIR_TURN_INTERVAL {
+            0 => leaders.min_by_key(|it| it.4),
+            _ => leaders.min_by_key(|it| (it.3, it.2.start)),
         };
         let Some(&(_, _, first, is_probe, _)) = leader.filter(|_| !self.is_common_due(now)) else {
             return self.begin_handing_out(now);
