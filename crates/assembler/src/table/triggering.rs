@@ -6,7 +6,8 @@
 //! sampled row's lookback. So a trace loses no span by failing.
 //!
 //! A slow trace may consist of short spans. So about once in a reach, the times of all admitted plans are compared with those of
-//! the whole lookback.
+//! the whole lookback. That happens just before one of them is owned, and a row which is made so late must search for its first spans
+//! at once. So the windows in between compare what they admit with the plans that are not owned yet, which finds nearly all in time.
 //!
 //! Only one part of an `and` is a trigger, and the span that meets another may come after the row was dropped. So with such a
 //! policy, any further span of an [undecided](Record::undecided) trace is a trigger too. It is found when its block is owned, as late spans are.
@@ -17,7 +18,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
-use etg_core::{BlockEntry, DecodeError, Plan, WindowId};
+use etg_core::{BlockEntry, DecodeError, Plan, TablePlan, Version, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::{TraceId, TraceKey};
 use etg_store::PartWriter;
@@ -88,7 +89,7 @@ impl RowMaker<'_, '_> {
     }
 
     /// Finds the traces in the plans that the window [compares](etg_core::TablePlan::compares) that are slow by their spans
-    /// in the whole lookback.
+    /// in the whole lookback. If there are none, it finds those in the plans that it admits, by their spans that are not owned yet.
     async fn compare_with_lookback(
         &mut self,
         times: &mut RecentTimes,
@@ -96,8 +97,11 @@ impl RowMaker<'_, '_> {
     ) -> Result<(), CallError> {
         let (plan, assembler) = (self.plan, self.table.assembler);
         // A plan from before version 14 does not say which, and the next plan will not go back to its blocks.
-        let Range { start, end } =
-            *table_of(plan).compares.as_ref().unwrap_or(&table_of(plan).admits);
+        let TablePlan { compares, admits, .. } = table_of(plan);
+        // The parts of earlier versions lack such rows, and could not be repaired with them.
+        let is_early =
+            compares.as_ref().is_some_and(Range::is_empty) && plan.version >= Version::V16;
+        let Range { start, end } = *compares.as_ref().filter(|_| !is_early).unwrap_or(admits);
         let windows = (start.max(plan.first_plan_needed).0..end.0).map(WindowId);
         let listings: Vec<_> = assembler.plans.outlines(windows).try_collect().await?;
         let searches = Vec::from_iter(
@@ -119,8 +123,12 @@ impl RowMaker<'_, '_> {
                     self.table.fetch_times(plan, listing, times, fetcher).await?;
                     own.extend(&times.listed[&listing.plan.window].runs);
                 }
-                let before = (table_of(plan).searches_from, alike[0].0.plan.window);
-                let mut earlier = self.table.earlier_times(plan, before, times, fetcher).await?;
+                let below = alike[0].0.plan.window;
+                let before = (table_of(plan).searches_from, below);
+                let mut earlier = match is_early {
+                    true => self.table.unowned_times(plan, below, times, fetcher).await?,
+                    false => self.table.earlier_times(plan, before, times, fetcher).await?,
+                };
                 let compared = Vec::from_iter(alike.iter().map(|it| (&*it.0.plan, &it.1[place])));
                 let revisited = self.table.revisited_times(plan, &compared, times).await?;
                 search.targets.extend(revisited.targets);
@@ -295,6 +303,26 @@ impl<'a> Table<'a> {
             times.insert(listing, runs);
         }
         Ok(())
+    }
+
+    /// The times in the plans `below` this one that have a block which no window before that of `plan` has owned.
+    async fn unowned_times(
+        &mut self,
+        plan: &Plan,
+        below: WindowId,
+        times: &mut RecentTimes,
+        fetcher: &Fetcher<'_>,
+    ) -> Result<Vec<Run>, CallError> {
+        let from = table_of(plan).unowned_from.max(plan.first_plan_needed);
+        let mut listings = self.assembler.plans.outlines((from.0..below.0).map(WindowId));
+        let mut earlier = Vec::new();
+        while let Some(listing) = listings.try_next().await? {
+            if ListedTimes::new(&listing, Vec::new()).counts(table_of(plan).searches_from, plan) {
+                self.fetch_times(plan, &listing, times, fetcher).await?;
+                earlier.extend(&times.listed[&listing.plan.window].runs);
+            }
+        }
+        Ok(earlier)
     }
 
     /// The times in the blocks that entered `from` then on and that the plans `below` this one list, as far as the window of

@@ -1,5 +1,6 @@
 //! Sampling policies, with a reach of 5 s.
 
+use etg_rpc::protocol::Purpose;
 use etg_sim::{Fault, Host, Record, Role, Script, SdkSpan, seconds, stored_policies};
 
 const SLOW: &str = "{name: slow, type: latency, latency: {threshold_ms: 2000}}";
@@ -41,6 +42,18 @@ fn a_slow_trace_is_found_as_far_back_as_the_lookback() {
         let record = with_all_restarted(script.true_clocks().ends_at(290.0), restart).check();
         assert_eq!(sampled(&record), [(false, 7), (false, 2)], "{restart}");
     }
+}
+
+/// The error traces of the window would wait for that search.
+#[test]
+fn a_trace_that_turns_slow_within_the_reach_needs_no_search() {
+    let slow = |it: Script, time: u32| {
+        it.sdk_trace(&[at(time.into()), at(f64::from(time) + 3.0).child_of(0)])
+    };
+    let record = (10..40).fold(sampling(&[SLOW]), slow).true_clocks().check();
+    assert_eq!(sampled(&record), [(false, 2); 30]);
+    let mut purposes = record.calls.iter().filter_map(|it| it.purpose);
+    assert!(!purposes.any(|it| matches!(it, Purpose::Search | Purpose::Turn)));
 }
 
 /// Error traces would wait while the collectors read the whole lookback again.
