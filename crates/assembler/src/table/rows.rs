@@ -240,7 +240,13 @@ impl Rows {
     /// The row of `id`, if it is in memory.
     #[inline]
     pub fn peek(&self, key: TraceKey, id: TraceId) -> Option<&Kept> {
-        self.slots.get(&key.0)?.rows.iter().find(|it| it.row.id == id)
+        self.peek_key(key).iter().find(|it| it.row.id == id)
+    }
+
+    /// The rows with `key`, if they are in memory.
+    #[inline]
+    pub fn peek_key(&self, key: TraceKey) -> &[Kept] {
+        self.slots.get(&key.0).map_or(&[], |it| &it.rows)
     }
 
     /// Calls a function on the row of `id`, if there is one. A row in the overflow stays there, which saves its writing.
