@@ -216,7 +216,12 @@ pub async fn write_span(
 ) -> Result<(), CallError> {
     let mut written = context;
     for written in &mut written {
-        let (Context::Fields(fields) | Context::Pooled { fields, .. }) = *written else { continue };
+        let fields = match *written {
+            Context::Fields(fields) => fields,
+            // One that the page has is not large. To look at it would be a cache miss for each span.
+            Context::Pooled { number, fields, .. } if part.lacks_pooled(number) => fields,
+            _ => continue,
+        };
         let large = Reference::parse(fields).filter(Reference::is_large);
         let Some(Reference { extent, hash, .. }) = large else { continue };
         let (shared, is_new) = part.share_context(hash, extent.bytes as usize);
@@ -231,7 +236,8 @@ pub async fn write_span(
     let mut small = <[Vec<u8>; 3]>::default();
     for (written, small) in written.iter_mut().zip(&mut small) {
         if let Context::Pooled { number, fields, .. } = written
-            && let Some(reference) = Reference::parse(fields).filter(|_| part.lacks_pooled(*number))
+            && part.lacks_pooled(*number)
+            && let Some(reference) = Reference::parse(fields)
         {
             arena.read(reference.extent, small).map_err(SpillError::from)?;
             *fields = small;
