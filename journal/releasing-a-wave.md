@@ -29,6 +29,43 @@ What did stop it is in [KE8](bugs/ke8-exporter-stands-still.md).
 **The ordinary path.** In the flood, a part's traces were at the backend 0.2 s after it and all earlier parts were stored, 0.4 s at p90 and 0.7 s at most. That is half a poll of 50 ms, a round trip for the part and one for its pages, the slowest of 15 shards, and the backend's 30 ms.
 A window's plan costs another round trip if the reader had waited for the window before. Asking sooner would cost requests, so it was left.
 
+**The web UI** indexed the same recording, with its snapshots, in 21 s on ten cores. That is about 40,000 traces a second, or as many spans as the exporter sends. It is bound by its CPU, and its profile is flat.
+
+## Deciding
+
+This is a profile with call stacks of `target-timeouts` at 550,000 spans/s, with 76,000 held rows. The figures are samples in 10 s.
+
+| Work | Thread | Samples | Of that |
+|---|---|---|---|
+| Surveys | Four helpers | 1,540 | A fifth for reading spans back from the temporary file |
+| The rest of deciding | The shard's | 1,121 | Writing spans 391, finding what is due 132, freeing 112, tenants 99 |
+| **Saving rows** | The shard's | 1,037 | LZ4 374, reading back 257 |
+
+**We had expected deciding to be the long part of the slowest steps, but saving is as long, and falls into one step in ten.** So rows are now encoded on the helpers, 512 at a time.
+A span whose resource is in the page already no longer has that looked at, which was up to 72 of the samples for writing. Neither change was timed by itself.
+
+Deciding takes about 12 µs for each span that is written, so a shard releases 80,000 a second where an incident brings it 22,000. Three quarters of that time are on the shard's own thread.
+
+| Not built | Why |
+|---|---|
+| Surveying the next rows while these are written | It would hide a quarter. The rows would have to leave the table meanwhile, as writing changes that and may wait |
+| Hashes and tenants on the helpers | They are a seventh, and part of that is cache misses which writing would then take |
+| More heaps | A tenth of these samples are for the allocator's locks. But assemblers already peak at 446 of 512 MB |
+
+**The batches of version 16 cost nothing without policies.** With 500,000 tiny held traces on an assembler of 64MiB, version 15 took 64.4 and 65.0 s of CPU, and 610bcb1e 65.4 and 65.0. All four ran side by side on one stream.
+
+## What error traces wait behind
+
+These are single runs of 24 s at 2M spans/s of 610bcb1e, while threads waited for a core three quarters of the time.
+
+| `target-` | Longest wait at the store; the backend | Cause | State |
+|---|---|---|---|
+| `large` | 9.7; 13.3 s | The exporter's pieces, and 1.25 s of one step for the job | The first is fixed |
+| `policies` | 10.6; 10.9 s | [Searches for slow traces](bugs/ke7-slow-traces-are-found-too-late.md), of 2 s once in a reach | Fixed |
+| `flood` | 10.2; 10.5 s | Deciding on 13,000 tiny traces a shard takes up to 0.6 s of a step | Open |
+
+The job's step is a survey, a sort and the writing, of about a third each, and no function but zstd has over 5%. To take it out of the others' way, a trace would have to be prepared beside the steps and be released by a later window. Its part would then no longer follow from the plans alone, unless those named that window in advance.
+
 ## Giants at the exporter
 
 A trace's pieces arrive in order, so a job of 200,000 spans took 60 requests in a row. In `target-large`, other traces waited 9.7 s at the store and 13.3 s at the backend.
@@ -45,12 +82,14 @@ In the playback, no part then waited over 1.0 s for the backend. An export by te
 
 1.2 million spans of 311 tenants went over HTTP to a mock that takes 170,000 a second. [The bug](bugs/tn1-tenants-beside-a-busy-backend.md) has the causes.
 
-| The mock | Version 15 | Before | Parked readers alone | With the new rules |
-|---|---|---|---|---|
-| Answers in order | 7 s of CPU | 8 s | | 8 s |
-| Answers one in 300 late | 8 s, and done after 51 s | 34 s, done after 30 s, 161 spans twice | 17 s, 30 spans twice | 9 s, done after 15 s, none twice |
-| Gives 503 for 12 s at first | 8 s | 53 s | 28 s | 26 s |
+| The mock | Version 15 | Before | Parked readers alone | With the new rules | And a fresh start after an outage |
+|---|---|---|---|---|---|
+| Answers in order | 7 s of CPU | 8 s | | 8 s | |
+| Answers one in 300 late | 8 s, and done after 51 s | 34 s, done after 30 s, 161 spans twice | 17 s, 30 spans twice | 9 s, done after 15 s, none twice | 9 s, none twice |
+| Gives 503 for 12 s at first | 6 to 8 s | 53 s | 28 s | 26 s | 20 s |
+| Takes only 10,000 a second | 9 s at 50,000 | | | 17 s, none twice | |
 
 Version 15 stops reading during an outage. This one must read on, as a later trace may be of a tenant that is accepted, so it reads everything at least twice.
+The same holds once the backend takes over a second for every request. So **the regression remains in those two cases**, at two to three times the CPU.
 
 A rule that allows for the backend's usual latency was dropped on paper. If only a slow tenant has traffic, it would pace the reading, and a later trace of another would never be reached.

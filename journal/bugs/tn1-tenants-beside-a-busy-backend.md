@@ -1,6 +1,6 @@
 # TN1. Beside a busy backend, `--tenant-header` takes several times the CPU, and sends spans twice
 
-**Status:** fixed for a busy backend, and partly after an outage
+**Status:** fixed for a busy backend. After an outage, or if every answer takes over a second, it still takes two to three times the CPU
 
 **Found by** the measurements of [tenants as destinations](../tenants-as-destinations.md). It was a regression from version 15.
 
