@@ -45,24 +45,27 @@ fn delays_that_go_on_add_next_to_nothing_to_the_wait_for_a_queue() {
 }
 
 /// A write at receiver 1 is slow just as a trace falls due, and leaves a queue that has not passed that time 30 s later. It shows only
-/// after later times are confirmed. Receiver 0 may have had a queue all along.
+/// after later times are confirmed. Receiver 0 may have had a queue until the write's end.
 #[test]
 fn the_queue_that_a_slow_write_leaves_is_awaited_whether_or_not_another_is_known() {
-    for other_millis in [0, 2_400] {
+    for other_millis in [0, 2_400, 10_000] {
         let mut rig = Rig::new(2);
         for millis in (0..=other_millis).step_by(CUT_MILLIS as usize) {
             set_queue(rig.report(0), millis);
             rig.run(CUT_MILLIS);
         }
         let (wait_millis, _) = rig.release(|rig, waited| {
+            if waited == 11_200 {
+                set_queue(rig.report(0), 0);
+            }
             let report = rig.report(1);
             match waited {
-                5_200..12_000 => {
+                5_200..11_600 => {
                     report.last_slow_write =
                         Delay { until_millis: report.uptime_millis + 1, millis: 2_400 };
                     report.behind_millis = (waited - 5_200) * u64::from(waited < 11_200);
                 }
-                12_000..36_000 => set_queue(report, waited - 5_200),
+                11_600..36_000 => set_queue(report, waited - 5_200),
                 _ => set_queue(report, 0),
             }
         });
