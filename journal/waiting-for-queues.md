@@ -13,11 +13,15 @@ Unless a row says otherwise, figures are single runs of `etg-lab bench target-sl
 |---|---|---|
 | [Each slow write was added to the whole queue](bugs/sq1-slow-writes-add-to-a-queue.md) | The settled time stood still for 80 s | It overlaps with a queue that is known |
 | [The same queue counted as lateness too](bugs/sq2-queue-counts-as-lateness.md) | About 5 s while writes are slow | The receiver notes by how much it was holding time back |
-| [Uploaded batches took a round trip each](bugs/sq3-uploads-outlast-the-timeout.md) | At 2M, 48 requests timed out and 29% of traces were marked | The writer joins them |
+| [Uploaded batches took a round trip each](bugs/sq3-uploads-outlast-the-timeout.md) | Answers after up to 6.6 s when the bucket turns slow | The writer joins them |
 | A Collector's ten requests in flight | 49 s | None is possible: a round is a write and a check, or 2.1 s |
 | **A trace waits for a queue twice** | 26 s | Not built |
 
 With the first three changes, the settled time is never more than a reach and 2 s behind the slowest Collector. The longest wait fell only from 87.7 to 81.0 s, and its median in that minute from 67 to 61 s. **The aim of 60 s is missed.**
+
+At 2M spans/s, with the seed 7303, it was 94 s against 100 s before. Eleven requests timed out in place of 48, and 30% of the traces were marked, as before. Those timeouts no longer come when the bucket turns slow, but in its
+spell of 503s: each retry costs a second more, and a segment of over 1 MiB is sent only once. That is inferred from their times. The largest Collectors then work their queues off at under twice their traffic.
+The sale waited 8.9 s, and cost $1,206 for each million spans/s, where six earlier runs cost $1,167 to $1,250.
 
 ## Why a trace waits twice
 
@@ -57,7 +61,7 @@ The last costs nothing while Collectors keep up, and gains 8 to 16% once they do
 ## A lost zone
 
 With `--failover 10s`, traces wait 32.9 s for senders, where the slowest request of a run takes 21 s. At 300,000 spans/s they reached the backend after 35.0 to 35.3 s, and after 37.0 s when the rest were released together.
-**The 35 s are missed, and no shorter wait is safe.**
+**The 35 s are missed, and no shorter wait was found that is safe.**
 
 A request that fails at once can fail three times in 10 s, and then rest for 16.9 s ([D3](bugs/d3-declared-failover-is-too-short.md)). If tries hang, it fails only twice. But nothing shows that they hang: a receiver that is cut off from the bucket
 and from the collectors is as silent as a lost one, and refuses its senders at once. A request at rest leaves no trace either. A balancer that drops a receiver within 6 s leaves no time for the third failure, so `--failover 6s` makes the wait 23.3 s.
