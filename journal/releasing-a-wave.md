@@ -60,8 +60,8 @@ These are single runs of 24 s at 2M spans/s of 610bcb1e, while threads waited fo
 
 | `target-` | Longest wait at the store; the backend | Cause | State |
 |---|---|---|---|
-| `large` | 9.7; 13.3 s | The exporter's pieces, and 1.25 s of one step for the job | The first is fixed |
-| `policies` | 10.6; 10.9 s | [Searches for slow traces](bugs/ke7-slow-traces-are-found-too-late.md), of 2 s once in a reach | Fixed |
+| `large` | 9.7; 13.3 s | The exporter's pieces, and 1.25 s of one step for the job | Open. [One attempt](#giants-at-the-exporter) was taken back |
+| `policies` | 10.6; 10.9 s | [Searches for slow traces](bugs/ke7-slow-traces-are-found-too-late.md), of 2 s once in a reach | The searches are gone in the simulator. The wait was not timed again |
 | `flood` | 10.2; 10.5 s | Deciding on 13,000 tiny traces a shard takes up to 0.6 s of a step | Open |
 
 The job's step is a survey, a sort and the writing, of about a third each, and no function but zstd has over 5%. To take it out of the others' way, a trace would have to be prepared beside the steps and be released by a later window. Its part would then no longer follow from the plans alone, unless those named that window in advance.
@@ -74,9 +74,17 @@ A trace's pieces arrive in order, so a job of 200,000 spans took 60 requests in 
 |---|---|
 | Send the pieces side by side | The quickest for the giant too, but its spans would arrive out of order |
 | Keep the pieces in memory or in a file, and read on | On paper. It needs 280 MB or a disk, and a second way to handle refusals |
-| **Put all but three pieces into the backlog** | Chosen. The checkpoint, retention and refusals already work for that. It costs a second reading of the part |
+| Put all but three pieces into the backlog | Built, and taken back. It is in [a patch](put-off-pieces.patch) |
 
-In the playback, no part then waited over 1.0 s for the backend. An export by tenants still waits for each piece.
+With the patch, no part of the playback waited over 1.0 s for the backend, in place of 3.5 s. **We assumed that the backlog's rules would hold for spans that have not failed, and they do not.** A tester found three bugs within the hour, and none was released.
+
+| Bug | How it showed | Cause | What a second attempt needs |
+|---|---|---|---|
+| SP1 | Retention deleted 585 of a giant's 3,400 spans during an outage of the backend | Later traces that were accepted *before* a piece was first tried counted as proof that only this piece is refused | To count only acceptances after a stretch's first attempt |
+| SP2 | An exporter that was 109 s behind reported 14 s | Pieces that were put off counted neither as lag nor as waiting, and had no bound | A bound, and the lag from the oldest piece |
+| SP3 | Eight shares took 131 MiB of a budget of 96 | Probably that second readings are outside the shared budget, which only failures had led to | To charge them to it |
+
+So later traces wait for each piece of a giant, as in version 15.
 
 ## Tenants
 

@@ -1,6 +1,6 @@
 # KE7. With a policy for slow traces, all output stalls for 2 s once in a reach
 
-**Status:** fixed
+**Status:** the cause is fixed, as the simulator shows. No valid run has timed the wait since.
 
 **Found by** the times of the steps in `target-policies` at 2M spans/s.
 

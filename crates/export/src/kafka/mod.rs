@@ -166,7 +166,7 @@ async fn fill_transaction(
         writer.send(&ready.batch, &ready.encoded)?;
         health.note_progress();
         let is_within_a_trace = ready.batch.ends_within_a_trace();
-        let sent = Batch { traces: Vec::new(), put_off: None, ..ready.batch };
+        let sent = Batch { traces: Vec::new(), ..ready.batch };
         drop(ready);
         ready = if is_within_a_trace {
             batches.next().await?
@@ -261,7 +261,6 @@ impl Exporter<'_> {
         }
 
         let sizes = Sizes {
-            pieces_max: usize::MAX,
             piece_bytes: STORED_BYTES_PER_RECORD_BYTE * record_bytes_max,
             batch_bytes: BATCH_BYTES.min(self.transaction_size.0),
             shares_contexts: false,

@@ -11,7 +11,6 @@
 //! The list is bounded by joining neighbours. That costs nothing if they adjoin, as they do while a backend
 //! refuses everything. Otherwise the accepted spans between them are sent again, so the closest are joined.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
@@ -42,9 +41,6 @@ pub struct Terms {
     /// Its number of spans is not what a reading finds, as when it was counted for a larger share. So a difference is no loss.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_estimate: bool,
-    /// Its spans have not failed, but were [put off](crate::reading::Batch::put_off) by this process.
-    #[serde(skip)]
-    pub is_put_off: bool,
 }
 
 /// Consecutive spans of the output, or of one tenant's part of that.
@@ -74,20 +70,6 @@ impl PartialEq for Stretch {
 }
 
 impl Stretch {
-    /// For so many `spans` in a `range` that are [put off](Terms::is_put_off).
-    pub fn put_off((range, spans): (Range<Checkpoint>, u64), spans_before: u64) -> Self {
-        let terms = Terms { is_put_off: true, ..Terms::default() };
-        Self {
-            start: range.start,
-            end: range.end,
-            spans_before,
-            spans,
-            terms,
-            failures: 0,
-            due: None,
-        }
-    }
-
     /// The same spans, after one more failure.
     pub fn postponed(self, earlier_failures: u32) -> Self {
         let due = Some(Instant::now() + backoff(earlier_failures, RETRY_BACKOFF_MAX));

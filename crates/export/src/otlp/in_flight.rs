@@ -51,7 +51,7 @@ impl Entry {
     }
 
     fn is_settled(&self) -> bool {
-        self.ready.batch.traces.is_empty() && self.ready.batch.put_off.is_none()
+        self.ready.batch.traces.is_empty()
     }
 
     fn has_stalled(&self) -> bool {

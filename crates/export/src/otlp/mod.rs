@@ -74,8 +74,6 @@ use crate::{ExportError, Health, early};
 
 /// Batches are made to fit a request, but no smaller than this.
 const BATCH_BYTES_MIN: usize = 256 << 10;
-/// Later traces wait for so many pieces of a large one. The others go into the backlog, which costs a second reading.
-const PIECES_MAX: usize = 3;
 /// The backlog has turns of this length. New traces are sent meanwhile if the backend accepts them, and otherwise in between.
 const RETRY_TURN: Duration = Duration::from_millis(500);
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(5);
@@ -180,7 +178,6 @@ async fn export(
         job,
         sizes: Sizes {
             piece_bytes: request_bytes_max,
-            pieces_max: if client.names_tenants() { usize::MAX } else { PIECES_MAX },
             batch_bytes: (request_bytes_max / 4 * 3).clamp(BATCH_BYTES_MIN, BATCH_BYTES),
             shares_contexts: true,
         },
@@ -255,11 +252,6 @@ impl Exporter<'_> {
                     rest = self.delivery.rest(&tally);
                 }
             }
-            if let Some(pieces) = batch.put_off.clone() {
-                let stretch = Stretch::put_off(pieces, self.progress.spans_read);
-                self.progress.spans_read += stretch.spans;
-                self.progress.backlog.insert(stretch);
-            }
             health.note_progress();
             (self.read_position, self.is_caught_up) =
                 (batch.position, batch.caught_up_at.is_some());
@@ -302,7 +294,6 @@ impl Exporter<'_> {
         answer: Option<Attempt>,
         (origin, terms): (Origin, Terms),
     ) -> Result<Tally, ExportError> {
-        let terms = Terms { is_put_off: false, ..terms };
         let sent = Stretch { terms, ..request.stretch() };
         let Progress { spans_read, backlog, .. } = &mut self.progress;
         let whole = Request { parts: request.parts.clone(), ..*request };
@@ -522,8 +513,7 @@ impl Exporter<'_> {
     }
 
     async fn save_if_due(&mut self) -> Result<(), ExportError> {
-        let put_off = self.progress.backlog.stretches().iter().filter(|it| it.terms.is_put_off);
-        self.job.health.set_waiting(self.waiting_spans() - put_off.map(|it| it.spans).sum::<u64>());
+        self.job.health.set_waiting(self.waiting_spans());
         self.rereader.drop_idle();
         let has_sent = self
             .registration

@@ -1,6 +1,5 @@
 //! Reads a share's traces in batches, and waits for more, or for a store that is unavailable.
 
-use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use etg_core::WindowId;
@@ -31,9 +30,6 @@ pub struct Batch {
     pub traces: Vec<ExportedTrace>,
     /// Their size, as [`Sizes::batch_bytes`] counts it.
     pub bytes: usize,
-    /// Pieces of a large trace that follow those and are left in the store, with the number of their spans. They are sent one after
-    /// another, which takes seconds that no later trace should wait for.
-    pub put_off: Option<(Range<Checkpoint>, u64)>,
     /// Where to resume after the traces have been delivered.
     pub position: Position,
     /// If the store had nothing more: a time up to which all its output is in this batch or an earlier one.
@@ -43,9 +39,9 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Whether the last trace continues in the next batch. If so, that has a piece of it, or puts one off.
+    /// Whether the last trace continues in the next batch. If so, the next batch is not empty.
     pub fn ends_within_a_trace(&self) -> bool {
-        self.put_off.is_none() && self.traces.last().is_some_and(|trace| !trace.is_last)
+        self.traces.last().is_some_and(|trace| !trace.is_last)
     }
 }
 
@@ -57,8 +53,6 @@ pub struct Follower {
     loss: Loss,
     reader: Reader,
     health: ShareHealth,
-    /// How many pieces it has read of a trace that has further ones.
-    pieces: usize,
     is_caught_up: bool,
     /// Its [turn](super::Budget::turns), and when that began.
     turn: Option<(OwnedSemaphorePermit, Instant)>,
@@ -82,7 +76,6 @@ impl Follower {
             loss,
             reader,
             health,
-            pieces: 0,
             is_caught_up: false,
             turn: None,
             is_drained: true,
@@ -116,7 +109,6 @@ impl Follower {
         self.take_turn().await;
         let (mut traces, mut bytes, started) = (Vec::new(), 0, Instant::now());
         let (mut contexts, mut last_end) = (SharedSize::default(), Checkpoint::default());
-        let mut put_off = None;
         let (checkpoint, is_last) = loop {
             let next = self.next_trace().await?;
             let Next::Page(trace) = next else {
@@ -124,23 +116,12 @@ impl Follower {
                 self.is_drained = true;
                 break (self.reader.awaited(), matches!(next, Next::End));
             };
-            if self.pieces == self.sizes.pieces_max {
-                let (range, spans) = put_off.get_or_insert((trace.start..trace.start, 0));
-                (range.end, *spans) = (trace.end(), *spans + trace.spans().len() as u64);
-                self.passed.iter_mut().for_each(|it| it.add(&trace));
-                if trace.is_last {
-                    self.pieces = 0;
-                    break (trace.end(), false);
-                }
-                continue;
-            }
             let (end, added_bytes) = (trace.end(), self.sizes.added_by(&trace, &mut contexts));
             if bytes >= self.sizes.batch_bytes && bytes + added_bytes > self.sizes.piece_bytes {
                 self.reader.put_back(trace);
                 break (last_end, false);
             }
             (bytes, last_end) = (bytes + added_bytes, end);
-            self.pieces = if trace.is_last { 0 } else { self.pieces + 1 };
             self.passed.iter_mut().for_each(|it| it.add(&trace));
             traces.extend(Some(trace).filter(|it| !it.content.is_empty()));
             // A huge resource does not fill a batch by itself, or it would be sent again for each of its traces.
@@ -167,7 +148,6 @@ impl Follower {
         Ok(Batch {
             traces,
             bytes,
-            put_off: put_off.filter(|it| it.1 > 0),
             position,
             caught_up_at: self.is_caught_up.then_some(started),
             is_last,

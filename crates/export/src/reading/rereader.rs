@@ -235,12 +235,7 @@ mod tests {
     async fn many_ranges_of_one_part_are_read_in_one_pass() {
         let (source, rereader) = (source().await, Rereader::default());
         let position = Position::oldest(&source.store, &source.manifest).await.unwrap();
-        let sizes = Sizes {
-            piece_bytes: 1 << 20,
-            pieces_max: usize::MAX,
-            batch_bytes: 300,
-            shares_contexts: true,
-        };
+        let sizes = Sizes { piece_bytes: 1 << 20, batch_bytes: 300, shares_contexts: true };
         let (at, began) =
             (|spans| Checkpoint { spans, ..<_>::default() }, tokio::time::Instant::now());
         // They begin and end within traces too.

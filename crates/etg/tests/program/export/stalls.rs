@@ -44,18 +44,6 @@ fn so_do_more_than_fit_the_memory() {
 }
 
 #[test]
-fn new_traces_do_not_wait_for_the_later_pieces_of_a_giant() {
-    let world = World::new(1);
-    append_trace(&world, "a11", 1_000, 10_000);
-    let _up = world.up_live(IN_TIME);
-    let receiver =
-        Receiver::start(|call, _| if call == 5 { Answer::Silence } else { Answer::Accept });
-    let mut exporter = export(&world, &receiver, "grpc", "--timeout 1h --request-size 400kB");
-    exporter.runs_until("the piece that hangs", || receiver.calls().len() > 5);
-    export_one_more(&world, &receiver, "1");
-}
-
-#[test]
 fn new_traces_go_on_while_a_checkpoint_cannot_be_saved() {
     let (mut world, receiver) = (World::new(1), Receiver::start(|_, _| Answer::Accept));
     let [is_refusing, has_refused] = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));

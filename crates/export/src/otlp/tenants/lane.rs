@@ -245,7 +245,15 @@ mod tests {
     /// A tenant that is well, and has had a request without an answer since `began`.
     fn with_a_late_flight(pool: &Pool, began: Instant) -> (Lane, Standing) {
         let (mut lane, mut standing) = (Lane::new(Checkpoint::default()), Standing::default());
-        let stretch = Stretch::put_off((Checkpoint::default()..Checkpoint::default(), 1), 0);
+        let stretch = Stretch {
+            start: Checkpoint::default(),
+            end: Checkpoint::default(),
+            spans_before: 0,
+            spans: 1,
+            terms: <_>::default(),
+            failures: 0,
+            due: None,
+        };
         let (abort, mut charge) = (AbortHandle::new_pair().0, pool.charge(1_000, Priority::First));
         charge.mark_late();
         lane.flights.insert(1, Flight { stretch, began, is_new: true, abort, charge });
