@@ -25,4 +25,8 @@ Whatever releases the first without a mark does so to the second, which is parti
 
 The seeds 435000001055, 48077410025, 215770310089 and 3238091340095 have the same shape, by a reading of their traces: a timeout of 1 to 3 s with a server span of 100 ms. They are not frozen.
 
+**It also sets the longest wait of `target-late-errors`.** That scenario makes every error span last 30 s longer. A quarter of the failures of its calm start are timeouts, so their calls take 31 s while the callee still takes a few.
+If the callee took over a tenth of the call, the trace waits for the hold and is marked: about 500 of a million traces at 2M spans/s, and 43 of 75,000 at a tenth of that. All 43 came out a hold after the errors of the calm start.
+In generated files with the same kind of failures, `etg show` named a further attempt as what 65 of 750 traces lacked, which is that share of the calm start's failures. The generator already spares refused calls for a like reason. Making the callee last as long as its call would end these marks, and change the workload.
+
 **Tests.** Those and the frozen `short_server_span_leaves_a_timeout_open` are known failures. `a_timeout_that_had_an_early_attempt_awaits_the_next_and_is_marked_without_it` demands the wait and the mark, and fails by the rule with which they pass.
