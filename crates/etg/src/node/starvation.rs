@@ -1,7 +1,8 @@
 //! Measures how much of its time this process is kept from running, whatever work it has.
 //!
 //! A thread that only sleeps notes how late it wakes. That shows the time in which the whole process is *stopped*. It does not show a
-//! busy machine, as schedulers run such a thread first. There, the kernel says how long the threads were *queued* for a processor.
+//! busy machine, as schedulers run such a thread first. There, the kernel says how long the threads were *queued* for a processor,
+//! and how much time the hypervisor has stolen from the machine.
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -17,8 +18,9 @@ use super::boot_time;
 const NAP: Duration = Duration::from_millis(20);
 /// The kernel's figures are read this often.
 const READING_INTERVAL: Duration = Duration::from_millis(500);
-/// The time constant of the averages.
-const AVERAGED_OVER: Duration = Duration::from_secs(1);
+/// The time constants of the two averages. Neighbours are often busy for a moment.
+const STOPS_AVERAGED_OVER: Duration = Duration::from_secs(1);
+const QUEUES_AVERAGED_OVER: Duration = Duration::from_secs(3);
 /// A longer pause counts as one of this length, so that a single one is no starvation.
 const PAUSE_MAX: Duration = Duration::from_millis(200);
 
@@ -37,7 +39,9 @@ pub fn measure(standing: &Standing) -> io::Result<()> {
             stopped.add_nap(began.elapsed());
             if earlier.at.elapsed() >= READING_INTERVAL {
                 let later = Reading::now();
-                queued.add(later.queued_since(&earlier), READING_INTERVAL);
+                let kept =
+                    (1.0 - later.queued_since(&earlier)) * (1.0 - later.stolen_since(&earlier));
+                queued.add(1.0 - kept, READING_INTERVAL.div_duration_f64(QUEUES_AVERAGED_OVER));
                 earlier = later;
             }
             let (stopped_percent, queued_percent) = (stopped.percent(), queued.percent());
@@ -52,12 +56,14 @@ pub fn measure(standing: &Standing) -> io::Result<()> {
 struct Share(f64);
 
 impl Share {
-    fn add(&mut self, share: f64, time: Duration) {
-        self.0 = share + (self.0 - share) * (-time.div_duration_f64(AVERAGED_OVER)).exp();
+    /// Takes in the `share` of a period that has lasted so many `time_constants`.
+    fn add(&mut self, share: f64, time_constants: f64) {
+        self.0 = share + (self.0 - share) * (-time_constants).exp();
     }
 
     fn add_nap(&mut self, took: Duration) {
-        self.add(took.saturating_sub(NAP).div_duration_f64(took.max(NAP)), took.min(PAUSE_MAX));
+        let late = took.saturating_sub(NAP).div_duration_f64(took.max(NAP));
+        self.add(late, took.min(PAUSE_MAX).div_duration_f64(STOPS_AVERAGED_OVER));
     }
 
     fn percent(&self) -> u8 {
@@ -69,6 +75,8 @@ impl Share {
 struct Reading {
     at: Instant,
     threads: BTreeMap<OsString, [u64; 2]>,
+    /// For how many hundredths of a second the machine's processors have worked, and how many were stolen from them.
+    machine: [u64; 2],
 }
 
 impl Reading {
@@ -78,8 +86,17 @@ impl Reading {
             let mut numbers = text.split(' ').map_while(|it| it.parse().ok());
             Some((thread.file_name(), [numbers.next()?, numbers.next()?]))
         };
+        let machine = machine_times(&fs::read_to_string("/proc/stat").unwrap_or_default())
+            .unwrap_or_default();
         let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-        Self { threads: threads.filter_map(times).collect(), at: Instant::now() }
+        Self { threads: threads.filter_map(times).collect(), machine, at: Instant::now() }
+    }
+
+    /// The share that was stolen of the time that the machine has wanted since `earlier`. An idle one counts as wanting one processor.
+    fn stolen_since(&self, earlier: &Self) -> f64 {
+        let [worked, stolen] =
+            [0, 1].map(|it| self.machine[it].saturating_sub(earlier.machine[it]) as f64 / 1e2);
+        stolen / (worked + stolen).max((self.at - earlier.at).as_secs_f64())
     }
 
     /// The share of the time since `earlier` in which threads have waited while none ran. Threads that wait for each other are busy,
@@ -93,6 +110,13 @@ impl Reading {
         });
         waited.min(1.0 - ran).max(0.0)
     }
+}
+
+fn machine_times(stat: &str) -> Option<[u64; 2]> {
+    let times =
+        Vec::<u64>::from_iter(stat.split_whitespace().skip(1).map_while(|it| it.parse().ok()));
+    let [user, nice, system, _idle, _iowait, irq, softirq, steal] = *times.first_chunk()?;
+    Some([user + nice + system + irq + softirq, steal])
 }
 
 #[cfg(test)]
@@ -113,12 +137,24 @@ mod tests {
     }
 
     #[test]
+    fn stolen_time_is_compared_with_the_time_that_was_wanted() {
+        let stolen = |stat| {
+            let earlier = Reading { at: Instant::now(), threads: BTreeMap::new(), machine: [0, 0] };
+            let (at, machine) = (earlier.at + Duration::from_secs(1), machine_times(stat).unwrap());
+            Reading { at, threads: BTreeMap::new(), machine }.stolen_since(&earlier)
+        };
+        assert_eq!(stolen("cpu  60 0 30 400 0 0 10 300 0 0\ncpu0 1 2 3"), 0.75);
+        assert_eq!(stolen("cpu  1 0 0 797 0 0 0 2 0 0"), 0.02);
+    }
+
+    #[test]
     fn threads_that_wait_only_for_each_other_are_not_starved() {
         let queued = |ran_millis: u64, waited_millis: u64| {
             let threads = |times| BTreeMap::from(["1", "2"].map(|id| (id.into(), times)));
-            let earlier = Reading { at: Instant::now(), threads: threads([0, 0]) };
+            let earlier = Reading { at: Instant::now(), threads: threads([0, 0]), machine: [0, 0] };
             let threads = threads([ran_millis, waited_millis].map(|it| it * 1_000_000));
-            Reading { at: earlier.at + Duration::from_secs(1), threads }.queued_since(&earlier)
+            Reading { at: earlier.at + Duration::from_secs(1), threads, ..earlier }
+                .queued_since(&earlier)
         };
         assert_eq!([queued(500, 500), queued(125, 875), queued(0, 125)], [0.0, 0.75, 0.25]);
     }
