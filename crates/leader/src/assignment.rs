@@ -50,6 +50,7 @@ pub struct Assignment {
     newest: [WindowId; 2],
     lags: (Sharding, Lags),
     ejections: Ejections,
+    suspects: Vec<usize>,
 }
 
 struct Owner {
@@ -80,6 +81,7 @@ impl Assignment {
             newest: Default::default(),
             lags: Default::default(),
             ejections: Ejections::default(),
+            suspects: Vec::new(),
         }
     }
 
@@ -96,8 +98,13 @@ impl Assignment {
         }
         self.homes.insert(sharding, self.team.homes(sharding.count));
         for shard in (0..sharding.count).filter_map(|it| Shard::new(it, sharding.count)) {
-            if self.ejections.has(self.home(sharding, shard.index()))
-                && let Some(&stand_in) = self.order(sharding, shard).get(1)
+            // A suspect may be worth waiting for if it has a table, but none has one for a new sharding.
+            let is_avoided =
+                |node: &usize| window == sharding.since && self.suspects.contains(node);
+            let home = self.home(sharding, shard.index());
+            if (self.ejections.has(home) || is_avoided(&home))
+                && let Some(stand_in) =
+                    self.order(sharding, shard).into_iter().skip(1).find(|it| !is_avoided(it))
             {
                 let owner = Owner::in_place_of_home(stand_in, self.newest[0]);
                 self.owners.insert((sharding, shard.index()), owner);
@@ -109,6 +116,7 @@ impl Assignment {
     pub fn note_suspects(&mut self, mut suspects: Vec<usize>) {
         suspects.retain(|&node| self.team.nodes().any(|it| it == node));
         self.ejections.make_up_for(&suspects, self.team.members.len());
+        self.suspects = suspects;
     }
 
     /// Goes on with another `team`. Each shard stays with its owner, even one that has left, until its new home keeps up.
@@ -281,6 +289,19 @@ impl Assignment {
 mod tests {
     use super::super::team::Member;
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_suspect_is_asked_first_only_for_a_shard_whose_table_it_may_have() {
+        let owners = |window| {
+            let members = Vec::from_iter((0..3).map(|node| Member { key: node as u32, node }));
+            let mut assignment = Assignment::new(Arc::new(Team { own: members[0], members }));
+            let sharding = Sharding { since: WindowId(7), count: 3 };
+            assignment.note_suspects(vec![1, 2]);
+            assignment.begin(WindowId(window), (sharding, None));
+            [0, 1, 2].map(|it| assignment.order(sharding, Shard::new(it, 3).unwrap())[0])
+        };
+        assert_eq!([7, 8].map(owners), [[0, 0, 0], [0, 1, 2]]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn an_ejected_assembler_gets_no_shard_of_a_new_sharding_while_its_stand_in_copes() {
