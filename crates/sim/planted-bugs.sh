@@ -126,6 +126,10 @@ plant newer-plan-goes-unnoticed with_nothing_to_plan \
     'latest >= planner.next_window()' 'false'
 plant silent-leader-is-probed-again waited_for_only_once \
     'self.assemblers.suspect(leader, "it is silent, stuck or leaving")' '()'
+plant lost-standbys-are-found-afterwards falls_silent_with_the_leader \
+    'team.nodes().filter(|&it| it != leader)' 'team.nodes().take(0)'
+plant unheard-leaders-take-turns takes_few_turns \
+    '2 * yield_time' 'yield_time'
 plant leaving-is-not-announced hands_over_at_once \
     'self.assemblers.announce_leaving().await' '()'
 plant leaving-drops-its-parts finishes_its_part \
@@ -179,7 +183,9 @@ plant short-copy-is-not-reported is_taken_back \
 
 file=rpc/src/dispatch/exclusion.rs
 plant nobody-is-excluded 'a_starved_node a_starved_leader excluded_nodes_do_all' \
-    'absent_max(healths.len())' '0usize'
+    'absent_max(survey.len())' '0usize'
+plant flapping-is-tolerated keeps_falling_silent \
+    'strikes >= STRIKES_MAX && is_outlier' 'false'
 plant starvation-is-not-compared when_all_are_starved \
     'own.saturating_sub(usual)' 'own.max(usual)'
 
@@ -193,7 +199,7 @@ plant lost-source-is-lost-for-good as_fast_as_dead_ones \
 plant source-is-not-checked-before slow_or_away_for_all \
     'before.is_some()' 'true'
 plant source-is-not-checked-after slow_or_away_for_all \
-    $'quickest_ping(collectors, Call::Ping, round)\n            .await\n            .is_some_and(|after| after * HANG_FACTOR <= limit)' 'true'
+    'still_hanging(collectors, hanging, limit, round).await' 'hanging'
 
 file=rpc/src/dispatch/collectors.rs
 plant slow-source-makes-the-leader-stuck 'losing_one_broker a_hung_broker' \

@@ -3,14 +3,18 @@
 //! Every assembler pings every collector whose calls are slow, which in a burst is all of them. A request to the bucket for each
 //! would grow with the square of the cluster, so those pings are *shared*. Callers compare how long pings take, so a shared one
 //! takes as long as the request that answers it has taken.
+//!
+//! On a link that is full of downloads, a ping is late too. Other answers of the source then keep arriving, which shows that the
+//! collector is not cut off. A stand-in would only download the same blocks once more.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use etg_rpc::protocol::{Answer, CallError};
 use etg_source::SourceError;
 use futures::FutureExt;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// A success answers further shared pings for this long, which is less than the time between two of one caller.
 const SUCCESS_KEPT: Duration = Duration::from_millis(250);
@@ -58,6 +62,24 @@ pub async fn ping<F: Future<Output = Result<(), SourceError>>>(
     source.map(|()| Answer::Pinged).map_err(|error| CallError::Declined(error.to_string()))
 }
 
+/// The result of a `ping` with this `limit`. It is not taken to hang if `progress`, which grows with each answer of the source, has
+/// grown late in that time.
+pub async fn unless_link_is_full(
+    limit: Duration,
+    progress: impl Fn() -> u64,
+    ping: impl Future<Output = Result<Answer, CallError>>,
+) -> Result<Answer, CallError> {
+    let mut ping = pin!(ping);
+    if let Ok(result) = timeout(limit / 3, &mut ping).await {
+        return result;
+    }
+    let before = progress();
+    match ping.await {
+        Err(CallError::TimedOut) if progress() > before => Ok(Answer::LinkIsFull),
+        result => result,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::cell::Cell;
@@ -65,6 +87,21 @@ mod tests {
     use futures::future::{pending, try_join_all};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_ping_hangs_only_if_no_other_answer_arrives_either() {
+        let limit = Duration::from_millis(300);
+        for (answers_until, result) in
+            [(50, Err(CallError::TimedOut)), (200, Ok(Answer::LinkIsFull))]
+        {
+            let started = Instant::now();
+            let progress = || (started.elapsed().as_millis() as u64).min(answers_until);
+            assert_eq!(
+                unless_link_is_full(limit, progress, ping(limit, |_| pending())).await,
+                result
+            );
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn many_callers_share_one_request_and_still_notice_when_the_source_hangs() {

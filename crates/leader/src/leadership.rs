@@ -19,6 +19,7 @@
 
 use std::convert::Infallible;
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -29,7 +30,7 @@ use etg_planner::{Cause, Pace, Wait};
 use etg_rpc::protocol::{Health, Node};
 use etg_rpc::{Collectors, NodeKey, Peers, Readable, Throttle};
 use etg_stream::BootTime;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
@@ -53,6 +54,9 @@ const GAP_PROBE_AFTER: Duration = Duration::from_secs(10);
 const START_GRACE: Duration = Duration::from_secs(1);
 /// A leader that can reach the store makes a plan within this time, if it has anything to plan.
 const YIELD_INTERVAL: Duration = Duration::from_millis(700);
+/// On quiet streams it does not, so two that cannot hear each other would take turns, and each would take all shards over. So the
+/// loser waits twice as long each time, up to this. That time is lost only if the winner then fails as well.
+const YIELD_INTERVAL_MAX: Duration = Duration::from_millis(5_600);
 
 /// An assembler that has withdrawn goes on for at least as long as it takes the others to hear of that, and at most until the end of this.
 const RELIEF_TIME: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(15);
@@ -202,13 +206,13 @@ impl Coordinator {
     async fn lead_when_needed(&self) -> Result<(), Halt> {
         let grace_until = Instant::now() + START_GRACE * u32::from(self.rank() > 0);
         // The newest plan that was found to be the work of a leader whom we cannot hear.
-        let mut rival_plan = None;
+        let (mut rival_plan, mut yield_time) = (None, Duration::ZERO);
         loop {
             let healthy = self.healthy_others().await;
             if let Some(&(leader, _)) = healthy.iter().find(|(_, health)| health.planning.is_some())
             {
                 self.follow(leader.node).await;
-                rival_plan = None;
+                (rival_plan, yield_time) = (None, Duration::ZERO);
                 continue;
             }
             let (team, rank) = (self.team(), self.rank());
@@ -233,14 +237,31 @@ impl Coordinator {
             }
             if rival_plan.is_some_and(|seen| latest > seen) {
                 rival_plan = Some(latest);
-                sleep(YIELD_INTERVAL).await;
+                self.yield_for(yield_time).await;
                 continue;
             }
             match self.lead(latest).await? {
                 Outcome::AllDone => return Ok(()),
                 Outcome::Overtaken => rival_plan = Some(None),
             }
+            yield_time = match self.suspects_another() {
+                true => (2 * yield_time).min(YIELD_INTERVAL_MAX).max(YIELD_INTERVAL),
+                false => Duration::ZERO,
+            };
             info!("this assembler stands by, as another one plans");
+        }
+    }
+
+    fn suspects_another(&self) -> bool {
+        self.team().others().any(|it| self.assemblers.is_suspect(it.node))
+    }
+
+    /// Leaves the planning to an unheard leader for [`YIELD_INTERVAL`], and then for the rest of this `time` while it stays unheard.
+    async fn yield_for(&self, time: Duration) {
+        let until = Instant::now() + time;
+        sleep(YIELD_INTERVAL).await;
+        while Instant::now() < until && self.suspects_another() {
+            sleep(TAKEOVER_INTERVAL).await;
         }
     }
 
@@ -281,7 +302,10 @@ impl Coordinator {
     async fn follow(&self, leader: usize) {
         loop {
             _ = timeout(PROBE_INTERVAL, self.assembler.peer_leaves.notified()).await;
-            match self.probe(leader).await.filter(Health::is_fit) {
+            match self
+                .beside_leader(leader, async { self.probe(leader).await.filter(Health::is_fit) })
+                .await
+            {
                 // That saves a search for the newest plan, should the leader be lost.
                 Some(Health { planning: Some(WindowId(next)), .. }) => {
                     next.checked_sub(1).inspect(|&it| self.assembler.store.note_plan(WindowId(it)));
@@ -290,6 +314,18 @@ impl Coordinator {
                 None => return self.assemblers.suspect(leader, "it is silent, stuck or leaving"),
             }
         }
+    }
+
+    /// Awaits a `probe` of the `leader`. The other assemblers may have failed with it, so they are probed too while its answer is late.
+    async fn beside_leader<T>(&self, leader: usize, probe: impl Future<Output = T>) -> T {
+        let mut probe = pin!(probe);
+        if let Ok(answer) = timeout(SILENCE_MIN / 2, &mut probe).await {
+            return answer;
+        }
+        let team = self.team();
+        join(probe, self.assemblers.suspect_the_silent(team.nodes().filter(|&it| it != leader)))
+            .await
+            .0
     }
 
     /// Returns once another healthy leader has the better claim.
@@ -394,8 +430,8 @@ impl Coordinator {
             () = self.await_rival() => Ok(Outcome::Overtaken),
             () = self.await_newer_plan(&driver) => Ok(Outcome::Overtaken),
             () = self.await_exclusion() => Ok(Outcome::Overtaken),
-            never = self.assemblers.exclude_starved() => match never {},
-            never = self.with_collectors(|it| async move { it.exclude_starved().await }) => match never {},
+            never = self.assemblers.exclude_outliers() => match never {},
+            never = self.with_collectors(|it| async move { it.exclude_outliers().await }) => match never {},
             never = self.retainer.run(&self.assembler.store, records_from) => match never {},
             never = WaitLog::default().run(&self.assembler) => match never {},
         };

@@ -1,8 +1,8 @@
-//! What a node knows of its own starvation, and whether the leader has excluded it for that.
+//! What a node knows of its own starvation, and whether the leader has excluded it.
 //!
 //! A node is *starved* while it is kept from running, as by a CPU quota or a noisy neighbour. It still answers probes, but every window
 //! waits for it. How long its calls take cannot show that, since it also depends on the work and the caches. So each node measures
-//! its own starvation, and the leader [compares](crate::Peers::exclude_starved) those figures.
+//! its own starvation, and the leader [compares](crate::Peers::exclude_outliers) those figures.
 //!
 //! The exclusion is kept in the node itself, which tells everyone who probes it. So all callers agree, a new leader need not be told,
 //! and a restart ends it. An excluded node refuses nothing. It is only asked last, and so still works if no other can.
@@ -17,20 +17,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-/// A node that has lost less of its time than this is worth more than it costs to move its work.
-pub const STARVED_PERCENT: u8 = 40;
 const TERM_MIN: Duration = Duration::from_secs(30);
 const TERM_MAX: Duration = Duration::from_secs(600);
 const TERM_FACTOR: u32 = 4;
 /// An exclusion counts as the first if the last has been over for so long.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
-/// How much of about the last second a node has lost.
+/// How much of its time a node has lately lost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Starvation {
-    /// The whole process stood still, as when its quota is used up or the hypervisor takes its time.
+    /// The whole process stood still, as when its quota is used up.
     pub stopped_percent: u8,
-    /// It had work, and other processes had all processors.
+    /// It had work, and other processes or other guests of the hypervisor had the processors.
     pub queued_percent: u8,
     /// Tells machines apart.
     pub machine: u64,
@@ -41,20 +39,46 @@ impl Starvation {
     pub fn percent(&self) -> u8 {
         self.stopped_percent.max(self.queued_percent)
     }
+}
 
-    /// Which of the two that is, as a metric's label.
-    pub fn cause(&self) -> &'static str {
-        if self.stopped_percent >= self.queued_percent { "stopped" } else { "queued" }
+/// Why a node is excluded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reason {
+    /// By this [`Starvation::stopped_percent`].
+    Stopped(u8),
+    /// By this [`Starvation::queued_percent`].
+    Queued(u8),
+    /// It keeps falling silent, or its link to the streams stays full.
+    Unreliable,
+}
+
+impl Reason {
+    /// As a metric's label.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Stopped(_) => "stopped",
+            Self::Queued(_) => "queued",
+            Self::Unreliable => "unreliable",
+        }
     }
 }
 
-impl fmt::Display for Starvation {
+/// The rest of a sentence that begins with "it".
+impl fmt::Display for Reason {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (what, likely_cause) = match self.stopped_percent >= self.queued_percent {
-            true => ("was stopped", "a CPU limit or its hypervisor"),
-            false => ("waited for a processor", "other programs on its machine"),
-        };
-        write!(f, "{what} for {}% of the time, probably due to {likely_cause}", self.percent())
+        match self {
+            Self::Stopped(percent) => {
+                write!(f, "was stopped for {percent}% of the time, probably by a CPU limit")
+            }
+            Self::Queued(percent) => write!(
+                f,
+                "waited for a processor for {percent}% of the time, on a busy machine or host"
+            ),
+            Self::Unreliable => write!(
+                f,
+                "keeps falling silent or losing the streams, probably due to its network or disk"
+            ),
+        }
     }
 }
 
@@ -70,7 +94,7 @@ struct Exclusion {
     since: Instant,
     until: Instant,
     term: Duration,
-    reason: Starvation,
+    reason: Reason,
 }
 
 impl Standing {
@@ -93,18 +117,17 @@ impl Standing {
         self.in_force().map(|it| it.since.elapsed())
     }
 
-    /// How starved the node was when it was last told that it is excluded, if it still is.
-    pub fn reason(&self) -> Option<Starvation> {
+    /// Why it is excluded, if it is.
+    pub fn reason(&self) -> Option<Reason> {
         self.in_force().map(|it| it.reason)
     }
 
-    /// Begins or renews an exclusion, or else ends it early.
-    pub fn set_excluded(&self, is_excluded: bool) {
-        let (now, reason, last) =
-            (Instant::now(), self.starvation(), &mut *self.last.lock().unwrap());
-        if !is_excluded {
+    /// Begins or renews an exclusion. Without a `reason`, this ends it early.
+    pub fn set_excluded(&self, reason: Option<Reason>) {
+        let (now, last) = (Instant::now(), &mut *self.last.lock().unwrap());
+        let Some(reason) = reason else {
             return last.iter_mut().for_each(|it| it.until = it.until.min(now));
-        }
+        };
         let (since, term) = match *last {
             Some(it) if now < it.until => (it.since, it.term),
             Some(it) if now < it.until + FORGIVEN_AFTER => {
@@ -126,7 +149,7 @@ mod tests {
     async fn each_relapse_keeps_a_node_out_for_longer_until_it_has_been_well_for_long() {
         let (standing, mut terms) = (Standing::default(), Vec::new());
         for well_seconds in [5, 5, 5, 5, 600, 0] {
-            standing.set_excluded(true);
+            standing.set_excluded(Some(Reason::Unreliable));
             let since = Instant::now();
             while standing.excluded_for().is_some() {
                 sleep(Duration::from_secs(1)).await;

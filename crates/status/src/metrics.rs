@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::atomic::AtomicU64;
 
+use etg_rpc::Reason;
 use etg_store::{ReaderKind, RequestCounts, RequestKind};
 use prometheus_client::encoding::text;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -107,22 +108,20 @@ fn add_node(scrape: &mut Scrape, monitor: &Monitor) {
     scrape.gauge("process_start_time_seconds", "Unix time of the start", started);
 
     if let Some(standing) = monitor.standing.get() {
-        let (now, reason) = (standing.starvation(), standing.reason().map(|it| it.cause()));
+        let now = standing.starvation();
         let causes = [("stopped", now.stopped_percent), ("queued", now.queued_percent)];
         let shares =
             causes.map(|(cause, percent)| (label("cause", cause), f64::from(percent) / 1e2));
         scrape.gauges(
             "etg_starved_ratio",
-            "The share of the last second in which the node could not run",
+            "The share of time in which the node could not run",
             shares,
         );
+        let reason = standing.reason().map(Reason::name);
+        let causes = [Reason::Stopped(0), Reason::Queued(0), Reason::Unreliable].map(Reason::name);
         let exclusions =
-            causes.map(|(cause, _)| (label("cause", cause), f64::from(reason == Some(cause))));
-        scrape.gauges(
-            "etg_excluded",
-            "1 while others do its work because it was starved",
-            exclusions,
-        );
+            causes.map(|cause| (label("cause", cause), f64::from(reason == Some(cause))));
+        scrape.gauges("etg_excluded", "1 while the leader has others do its work", exclusions);
     }
 
     let each = |of: fn(&CallCounts) -> f64| {

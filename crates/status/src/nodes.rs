@@ -124,9 +124,9 @@ mod tests {
 
     #[test]
     fn an_excluded_node_is_named_with_the_reason() {
-        let starvation = etg_rpc::Starvation { stopped_percent: 80, ..Default::default() };
+        let reason = etg_rpc::Reason::Stopped(80);
         let (role, state, problem) =
-            (Role::Collector, NodeState::Excluded, Some(starvation.to_string()));
+            (Role::Collector, NodeState::Excluded, Some(reason.to_string()));
         let node = NodeStatus {
             role,
             id: 3,

@@ -407,7 +407,7 @@ pub enum NodeState {
     Serving,
     /// It answers, but the planner has found it slow or silent and asks others first.
     Avoided,
-    /// It gets far less processor time than the others, so they do its work.
+    /// It is far more starved or unreliable than the others, so they do its work.
     Excluded,
     /// It answers, but cannot reach the streams although others can.
     CutOff,

@@ -96,14 +96,15 @@ impl Collectors {
         tokio::select! {
             biased;
             never = self.peers.watch_suspects() => never,
+            never = self.peers.watch_for_mass_failures() => never,
             never = lost_source::watch(&self.peers) => never,
         }
     }
 
-    /// Excludes those that are far more starved than the others. One with its own copy of some files may be the only one to have them.
-    pub async fn exclude_starved(&self) -> Infallible {
+    /// Excludes those that are far worse than the others. One with its own copy of some files may be the only one to have them.
+    pub async fn exclude_outliers(&self) -> Infallible {
         match self.peers.share_their_streams {
-            true => self.peers.exclude_starved().await,
+            true => self.peers.exclude_outliers().await,
             false => std::future::pending().await,
         }
     }
@@ -130,7 +131,7 @@ impl Collectors {
     /// Takes another assembler's word that those with these `keys` are excluded, until they say otherwise.
     pub fn avoid_excluded(&self, keys: &[NodeKey]) {
         for &node in keys.iter().filter_map(|key| self.places.get(key)) {
-            self.peers.suspect(node, "it is starved");
+            self.peers.suspect(node, "it is excluded");
         }
     }
 

@@ -10,6 +10,9 @@
 //! between fails one of those, so no collector is blamed for it. Pings bypass the queues of work and are
 //! timed by the collector, so neither its load nor the network between the nodes can make one hang.
 //!
+//! Nor does one hang on a link that is merely full, which only earns the collector a [strike](super::strikes). And a source may stall
+//! for a moment, for most pings and not for all. So a collector gets a second ping beside the others' last ones.
+//!
 //! Under load some call is always slow, so every assembler compares all the time. For the pings before, all therefore ask the
 //! same few collectors, which share one request among their callers. Only a ping that hangs is followed by requests of its own.
 //!
@@ -20,11 +23,14 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::{join, join_all, select_ok};
-use tokio::time::{Instant, sleep_until, timeout};
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::warn;
 
 use super::peers::Peers;
+use super::strikes::STRIKES_FOR_FULL_LINK;
 use crate::protocol::{Answer, Call, CallError};
 
 /// Collectors are compared no more often than this.
@@ -83,19 +89,44 @@ async fn judge(collectors: &Peers, nodes: Vec<usize>, limit: Duration, round: us
         match result {
             Ok(()) => collectors.set_lost_source(node, false),
             Err(CallError::TimedOut) if !collectors.has_lost_source(node) => hanging.push(node),
+            Err(CallError::Declined(_)) => collectors.add_strikes(node, STRIKES_FOR_FULL_LINK),
             Err(_) => {}
         }
     }
-    let is_proven = !hanging.is_empty()
-        && quickest_ping(collectors, Call::Ping, round)
-            .await
-            .is_some_and(|after| after * HANG_FACTOR <= limit);
-    for node in hanging.into_iter().filter(|_| is_proven) {
+    for node in still_hanging(collectors, hanging, limit, round).await {
         warn!(
             peer = node,
             "collector {node} is cut off from the streams, which others reach; check its network"
         );
         give_up_on(collectors, node);
+    }
+}
+
+/// Those of the `hanging` collectors whose next ping takes far longer than those of others at the same time.
+async fn still_hanging(
+    collectors: &Peers,
+    mut hanging: Vec<usize>,
+    limit: Duration,
+    round: usize,
+) -> Vec<usize> {
+    if hanging.is_empty() {
+        return hanging;
+    }
+    let again =
+        |&node: &usize| async move { (node, ping(collectors, node, Call::Ping, limit).await) };
+    let mut pings = FuturesUnordered::from_iter(hanging.iter().map(again));
+    let mut proof = pin!(async {
+        let after = quickest_ping(collectors, Call::Ping, round).await;
+        let after = after.filter(|&it| it * HANG_FACTOR <= limit)?;
+        sleep(after * (HANG_FACTOR - 1)).await;
+        Some(())
+    });
+    loop {
+        tokio::select! {
+            biased;
+            Some((node, result)) = pings.next() => hanging.retain(|&it| it != node || result == Err(CallError::TimedOut)),
+            proof = &mut proof => return proof.map_or_else(Vec::new, |()| hanging),
+        }
     }
 }
 
@@ -133,6 +164,7 @@ async fn ping(
     let call = collectors.call(node, kind(limit));
     match timeout(limit + collectors.silence(), call).await {
         Ok(Ok(Answer::Pinged)) => Ok(()),
+        Ok(Ok(Answer::LinkIsFull)) => Err(CallError::Declined("its link is full".into())),
         Ok(Err(error)) => Err(error),
         _ => Err(CallError::Unreachable("it does not answer a ping".into())),
     }
@@ -144,7 +176,6 @@ mod tests {
     use std::sync::{Arc, Mutex};
 
     use async_trait::async_trait;
-    use tokio::time::sleep;
 
     use super::*;
     use crate::Node;
@@ -155,6 +186,8 @@ mod tests {
     struct Collector {
         number: usize,
         is_cut_off: bool,
+        /// Until then it is cut off, if at all.
+        until: Instant,
         pings: Pings,
     }
 
@@ -163,17 +196,22 @@ mod tests {
         async fn call(&self, call: Call) -> Result<Answer, CallError> {
             let (Call::Ping(limit) | Call::SharedPing(limit)) = call else { unreachable!() };
             self.pings.lock().unwrap().insert((self.number, matches!(call, Call::SharedPing(_))));
-            sleep(if self.is_cut_off { limit } else { Duration::from_millis(25) }).await;
-            if self.is_cut_off { Err(CallError::TimedOut) } else { Ok(Answer::Pinged) }
+            let is_cut_off = self.is_cut_off && Instant::now() < self.until;
+            sleep(if is_cut_off { limit } else { Duration::from_millis(25) }).await;
+            if is_cut_off { Err(CallError::TimedOut) } else { Ok(Answer::Pinged) }
         }
     }
 
     /// Watches twelve collectors for 5 s, in which all calls to the first are slow.
     async fn watched(cut_off: &[usize]) -> (Peers, Pings) {
+        watched_with_cut_until(cut_off, Instant::now() + Duration::from_secs(60)).await
+    }
+
+    async fn watched_with_cut_until(cut_off: &[usize], until: Instant) -> (Peers, Pings) {
         let pings = Pings::default();
         let node = |number| {
             let is_cut_off = cut_off.contains(&number);
-            Arc::new(Collector { number, is_cut_off, pings: pings.clone() }) as Arc<dyn Node>
+            Arc::new(Collector { number, is_cut_off, until, pings: pings.clone() }) as Arc<dyn Node>
         };
         let nodes = (0..12).map(node).collect();
         let collectors = Peers::new("collector", nodes, Duration::from_millis(300));
@@ -192,6 +230,13 @@ mod tests {
         let (collectors, pings) = watched(&[]).await;
         assert_eq!(*pings.lock().unwrap(), [(0, true), (4, true), (8, true)].into());
         assert!(!collectors.has_lost_source(0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_that_spares_a_few_collectors_makes_no_suspect_of_the_others() {
+        let until = Instant::now() + Duration::from_millis(150);
+        let (collectors, _) = watched_with_cut_until(&[0, 1, 2, 3, 5, 6, 7, 9], until).await;
+        assert_eq!(collectors.suspects(), [0; 0]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -10,6 +10,7 @@ mod hints;
 mod lost_source;
 mod peers;
 mod placement;
+mod strikes;
 
 pub use self::collectors::{Collectors, Route};
 pub use self::exclusion::absent_max;

@@ -35,9 +35,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use super::hints::Hints;
+use super::strikes::{STRIKES_FOR_FAILURE, STRIKES_MAX, Strikes};
 use crate::protocol::{Answer, Call, CallError, CopyId, Health, Node};
 use crate::slowest::Slowest;
-use crate::standing::{STARVED_PERCENT, Starvation};
 use crate::throttle::Throttle;
 use crate::watchdog::Watchdog;
 
@@ -94,8 +94,10 @@ pub struct Peers {
     pub(super) found_slow: Notify,
     /// Notified when one is found to have lost its source, so that its calls are hedged at once.
     pub(super) found_cut_off: Notify,
-    /// Notified when one says that it is starved or excluded.
-    pub(super) found_starved: Notify,
+    /// Notified when one is starved, unreliable or excluded.
+    pub(super) found_trouble: Notify,
+    /// Notified when the first node that a call has asked falls silent.
+    found_silent: Notify,
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +120,7 @@ struct NodeState {
     probed: Option<(Instant, Health)>,
     /// The copy of the files that it has named last.
     copy: Option<CopyId>,
+    strikes: Strikes,
 }
 
 impl NodeState {
@@ -133,6 +136,7 @@ impl NodeState {
             logged_reason: 0,
             probed: None,
             copy: None,
+            strikes: Strikes::default(),
         }
     }
 }
@@ -228,7 +232,8 @@ impl Peers {
             unanswered_since: Mutex::default(),
             found_slow: Notify::new(),
             found_cut_off: Notify::new(),
-            found_starved: Notify::new(),
+            found_trouble: Notify::new(),
+            found_silent: Notify::new(),
             states: Mutex::new(vec![NodeState::new(); nodes.len()]),
             nodes: Mutex::new(nodes),
         }
@@ -391,10 +396,7 @@ impl Peers {
                     }
                     on_status(CallStatus::Working);
                 }
-                Update::Silent => {
-                    attempts[place].is_silent = true;
-                    self.on_silence(&errors);
-                }
+                Update::Silent => self.on_silence(&mut attempts[..=place], &errors),
             }
             if attempts.iter().all(|attempt| attempt.is_silent) {
                 on_status(CallStatus::Silent);
@@ -411,8 +413,12 @@ impl Peers {
         }
     }
 
-    /// A node is silent in a call that has had these `errors`. A caller that has been told of a change is not cut off.
-    fn on_silence(&self, errors: &[CallError]) {
+    /// The last of `attempts` is silent, in a call that has had these `errors`. A caller that has been told of a change is not cut off.
+    fn on_silence(&self, attempts: &mut [Attempt], errors: &[CallError]) {
+        if let [Attempt { is_silent: false, .. }] = attempts {
+            self.found_silent.notify_waiters();
+        }
+        attempts.last_mut().expect("one is silent").is_silent = true;
         if !errors.iter().any(CallError::is_change) {
             self.unanswered_since.lock().unwrap().get_or_insert_with(Instant::now);
         }
@@ -533,11 +539,18 @@ impl Peers {
         self.health_within(node, Duration::MAX).is_some_and(|it| it.excluded_for.is_some())
     }
 
-    /// Takes in what some node has said of its `starvation`.
-    pub fn hear_of(&self, starvation: Starvation) {
-        if starvation.percent() >= STARVED_PERCENT {
-            self.found_starved.notify_one();
+    /// Only collectors that can all stand in for each other get strikes. The leader has its own rules for assemblers.
+    pub(super) fn add_strikes(&self, node: usize, count: u8) {
+        if self.share_their_streams {
+            self.states.lock().unwrap()[node].strikes.add(count);
         }
+        if self.strikes(node) >= STRIKES_MAX {
+            self.found_trouble.notify_one();
+        }
+    }
+
+    pub(super) fn strikes(&self, node: usize) -> u8 {
+        self.states.lock().unwrap()[node].strikes.count()
     }
 
     /// The node's health, unless it is silent.
@@ -561,8 +574,8 @@ impl Peers {
         self.states.lock().unwrap()[node].probed = Some((Instant::now(), health));
         self.hear_of(health.starvation);
         if health.excluded_for.is_some() {
-            self.suspect(node, "it is starved");
-            self.found_starved.notify_one();
+            self.suspect(node, "it is excluded");
+            self.found_trouble.notify_one();
         }
         Some(health)
     }
@@ -629,6 +642,9 @@ impl Peers {
 
     /// Has `node` asked last, until its backoff is over and it answers a probe.
     pub fn suspect(&self, node: usize, reason: &str) {
+        if !self.is_suspect(node) {
+            self.add_strikes(node, STRIKES_FOR_FAILURE);
+        }
         let place = self.place_of(node);
         let state = &mut self.states.lock().unwrap()[node];
         if !state.is_suspect {
@@ -692,6 +708,26 @@ impl Peers {
         let known = &mut self.states.lock().unwrap()[node].incarnation;
         *known = incarnation.max(*known);
         *known == incarnation
+    }
+
+    /// Probes all `nodes` at once, and suspects those that are silent while another answers. Nodes often fail together, and each would
+    /// otherwise cost a call its own wait.
+    pub async fn suspect_the_silent(&self, nodes: impl Iterator<Item = usize>) {
+        let asked = Vec::from_iter(nodes.filter(|&node| !self.is_suspect(node)));
+        let healths = join_all(asked.iter().map(|&node| self.probe(node))).await;
+        if healths.iter().any(Option::is_some) {
+            let silent = asked.into_iter().zip(healths).filter(|(_, health)| health.is_none());
+            silent.for_each(|(node, _)| self.suspect(node, "it is silent, like others"));
+        }
+    }
+
+    /// Looks for further silent nodes whenever a call has met one.
+    pub(super) async fn watch_for_mass_failures(&self) -> Infallible {
+        loop {
+            self.found_silent.notified().await;
+            self.suspect_the_silent(self.members().into_iter()).await;
+            sleep(BACKOFF_MIN).await;
+        }
     }
 
     /// Gives suspects their work back when they answer again. Other nodes are polled only while none

@@ -160,3 +160,22 @@ fn a_store_that_is_slow_for_all_assemblers_changes_no_leader() {
         script.fault(5.0..55.0, StoreSlow((0..3).map(Assembler).collect(), seconds(1.5))).check();
     assert_eq!(record.leader_ids(), [0]);
 }
+
+#[test]
+fn a_standby_that_falls_silent_with_the_leader_costs_little_more_time() {
+    let takeover_at = |lost: &[Host]| {
+        let script = Script::files(2).nodes(2, 4).traffic(0.0..8.0);
+        script.fault_of_each(3.0..20.0, Vanish, lost).check().leaders[1].0
+    };
+    let [one, two] = [&[Assembler(0)][..], &[Assembler(0), Assembler(1)]].map(takeover_at);
+    assert!(two < one + seconds(0.35), "{one:?}, {two:?}");
+}
+
+#[test]
+fn an_assembler_that_cannot_hear_the_leader_of_quiet_streams_takes_few_turns() {
+    let script = (1..30).fold(Script::files(1).nodes(2, 2).reach_seconds(1.0), |it, number| {
+        it.trace(&[error(0, f64::from(2 * number))])
+    });
+    let leaders = script.fault(3.0.., Cut(vec![LEADER], vec![Assembler(1)])).check().leaders;
+    assert!(leaders.len() <= 9, "{leaders:?}");
+}

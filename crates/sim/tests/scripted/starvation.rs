@@ -1,8 +1,8 @@
-//! Nodes that are kept from running, while they still answer probes.
+//! Nodes that the leader excludes, although they answer probes.
 
 use std::ops::Range;
 
-use etg_sim::Fault::{Crash, Starved};
+use etg_sim::Fault::{Crash, Pause, Starved};
 use etg_sim::Host::{Assembler, Collector};
 use etg_sim::{CallKind, Host, Record, Script};
 
@@ -53,4 +53,13 @@ fn excluded_nodes_do_all_the_work_once_the_others_are_lost() {
     assert_eq!(record.leader_ids()[..3], [0, 1, 0]);
     let mut times = record.progress.iter().map(|it| it.0.as_secs_f64());
     assert!(times.any(|it| (17.0..20.0).contains(&it)));
+}
+
+/// It is paused for 1 s in every 3 s, and its third pause earns it 30 s.
+#[test]
+fn a_collector_that_keeps_falling_silent_stays_out() {
+    let pauses = (2..15).map(|number| f64::from(3 * number));
+    let record =
+        pauses.fold(busy(45.0), |it, at| it.fault(at..at + 1.0, Pause(Collector(0)))).check();
+    assert_eq!(work_for(&record, Collector(0), 20.0..42.0), 0);
 }

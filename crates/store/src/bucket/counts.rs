@@ -26,6 +26,7 @@ pub struct RequestCounts {
     sent: [AtomicU64; RequestKind::COUNT],
     hedges: [AtomicU64; RequestKind::COUNT],
     throttled: [AtomicU64; RequestKind::COUNT],
+    answered: AtomicU64,
 }
 
 impl RequestCounts {
@@ -35,6 +36,7 @@ impl RequestCounts {
             sent: [const { AtomicU64::new(0) }; RequestKind::COUNT],
             hedges: [const { AtomicU64::new(0) }; RequestKind::COUNT],
             throttled: [const { AtomicU64::new(0) }; RequestKind::COUNT],
+            answered: AtomicU64::new(0),
         };
         &COUNTS
     }
@@ -52,6 +54,15 @@ impl RequestCounts {
     /// The requests that got the status 429 or 503.
     pub fn throttled(&self, kind: RequestKind) -> u64 {
         self.throttled[kind as usize].load(Ordering::Relaxed)
+    }
+
+    /// The requests of all kinds whose response has begun, with any status.
+    pub fn answered(&self) -> u64 {
+        self.answered.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn count_answered(&self) {
+        self.answered.fetch_add(1, Ordering::Relaxed);
     }
 
     pub(super) fn count_sent(&self, kind: RequestKind) {

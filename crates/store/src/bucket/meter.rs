@@ -69,6 +69,7 @@ impl HttpService for Metered {
         counts.count_sent(kind);
         let method = request.method().clone();
         let response = self.client.execute(request).await?;
+        counts.count_answered();
         let is_throttled = matches!(response.status().as_u16(), 429 | 503);
         if is_throttled {
             counts.count_throttled(kind);
