@@ -34,14 +34,23 @@ pub struct TableCheckpoint {
     pub unknown_before: (LogicalTime, WindowId),
     /// The healthy traces of those windows whose answers are in no part yet.
     pub looks: Vec<Look>,
-    /// Hashes of the kinds of span that have had a look, by the time of that.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub strata: Vec<(LogicalTime, Vec<u64>)>,
+    /// Under heavy traffic, what has had a look.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub strata: Option<Strata>,
     /// Some healthy traces that still lack an answer, as the assembler encodes them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub followed: Vec<u8>,
     /// The files.
     pub files: Vec<SortedFile>,
+}
+
+/// The kinds of span of which a shard has looked at an example.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Strata {
+    /// Their hashes, by about the time of that.
+    pub taken: Vec<(LogicalTime, Vec<u64>)>,
+    /// Those looks have used up the shard's turns until this time.
+    pub owes_until: LogicalTime,
 }
 
 /// Describes a sorted file.

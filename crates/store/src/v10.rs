@@ -57,7 +57,7 @@ pub(crate) fn table_checkpoint(content: &[u8]) -> Option<crate::TableCheckpoint>
         pulls_from: old.pulls_from,
         unknown_before: old.unknown_before,
         looks: old.looks.into_iter().map(look).collect(),
-        strata: Vec::new(),
+        strata: None,
         followed: Vec::new(),
         files: old.files.into_iter().map(file).collect(),
     })

@@ -39,7 +39,9 @@ const ENTRIES_MAX: u32 = 4 << 10;
 const GATHERED_ENTRIES_MAX: usize = 16 << 10;
 const GATHERED_TRACE_ENTRIES_MAX: usize = 256;
 /// What was gathered of a trace is dropped if no look has taken it within so many reaches.
-const GATHERED_REACHES: u64 = 4;
+const GATHERED_REACHES: u64 = 16;
+/// No more traces than this are remembered for their second look.
+const ORPHANS_MAX: usize = 1_024;
 
 /// What there is to do for rare traces after the window of `plan`.
 pub struct Errand {
@@ -60,6 +62,21 @@ struct GatheredTrace {
     since: LogicalTime,
 }
 
+/// The newest block of each trace that has lacked a parent at its first look. Most are requests from outside, which never gain
+/// another. Their second look would read old blocks again only to find the same.
+#[derive(Default)]
+struct Orphans(BTreeMap<TraceKey, BlockId>);
+
+impl Orphans {
+    fn add(&mut self, traces: impl Iterator<Item = (TraceKey, BlockId)>) {
+        self.0.extend(traces);
+        while self.0.len() > ORPHANS_MAX {
+            let oldest = self.0.iter().min_by_key(|it| it.1).map(|it| *it.0);
+            self.0.remove(&oldest.expect("it is not empty"));
+        }
+    }
+}
+
 /// Takes in the spans of owned blocks.
 struct Gatherer<'a> {
     traces: &'a mut BTreeMap<TraceKey, GatheredTrace>,
@@ -77,7 +94,7 @@ pub async fn run(
     mut errands: mpsc::Receiver<Errand>,
     sample: &std::sync::Mutex<Sample>,
 ) -> Infallible {
-    let mut gathered = BTreeMap::new();
+    let (mut gathered, mut orphans) = (BTreeMap::new(), Orphans::default());
     while let Some(mut errand) = errands.recv().await {
         let owned = std::mem::take(&mut errand.owned).for_purpose(Purpose::Look);
         let gathering = gather(assembler, &errand.plan, owned, &mut gathered);
@@ -89,13 +106,20 @@ pub async fn run(
             sample.lock().unwrap().ended.extend(looks.into_iter().map(|it| (it, Outcome::Failed)));
             continue;
         };
-        let keys = BTreeSet::from_iter(wanted.each_key());
-        let known = BTreeMap::from_iter(gathered.extract_if(.., |key, _| keys.contains(key)));
-        wanted.retain(|block, key| known.get(&key).is_none_or(|it| !it.blocks.contains(&block)));
+        let mut newest = BTreeMap::from_iter(wanted.each_pair().map(|(block, key)| (key, block)));
+        newest.retain(|key, block| orphans.0.remove(key).is_none_or(|it| it < *block));
+        let is_due = |key: &TraceKey| looks.iter().any(|it| it.key == key.0);
+        let mut known = BTreeMap::from_iter(gathered.extract_if(.., |key, _| is_due(key)));
+        known.retain(|key, _| newest.contains_key(key));
+        wanted.retain(|block, key| {
+            newest.contains_key(&key)
+                && known.get(&key).is_none_or(|it| !it.blocks.contains(&block))
+        });
         let known = known.into_iter().map(|(key, it)| (key, it.entries)).collect();
         if !looks.is_empty() {
-            Box::pin(Sampler::look(assembler, (plan, lateness), looks, (known, wanted), sample))
-                .await;
+            let look = Sampler::look(assembler, (plan, lateness), looks, (known, wanted), sample);
+            let lacking_parents = Box::pin(look).await;
+            orphans.add(lacking_parents.iter().filter_map(|key| Some((*key, *newest.get(key)?))));
         }
     }
     std::future::pending().await

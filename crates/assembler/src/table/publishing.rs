@@ -9,7 +9,6 @@ use etg_core::{Look, PartSummary, Plan, Tallies, WindowId};
 use etg_rpc::protocol::CallError;
 use etg_span::Shard;
 use etg_store::{PartStatus, PartWriter};
-use etg_stream::LogicalTime;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::sync::{Notify, mpsc, oneshot};
 
@@ -49,7 +48,7 @@ pub struct Stepped {
     pub plan: Arc<Plan>,
     pub rows: RowsSaved,
     pub looks: Vec<Look>,
-    pub strata: Vec<(LogicalTime, Vec<u64>)>,
+    pub strata: Option<etg_store::Strata>,
     pub followed: Followed,
     pub is_standby: bool,
 }

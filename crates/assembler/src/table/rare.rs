@@ -17,15 +17,15 @@
 //!   An example that finds no turn is dropped, and its stratum is taken up with a later one.
 //! - A [`Look`] stays until its answers are on their way into a part, or its blocks are gone. Checkpoints have the looks that
 //!   are left and the sample's [unexamined](super::sampling::Unexamined) picks, and a new table takes the examples of the later blocks again. So no takeover or failed pull loses one.
-//! - Under heavy traffic, checkpoints also have the strata that have had their example. Otherwise each new shard would begin with a
-//!   burst of looks at blocks that are no longer open.
+//! - Under heavy traffic, checkpoints also have the strata that have had their example, and the debt for those. Otherwise each new
+//!   shard would begin with a burst of looks at blocks that are no longer open.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use etg_core::{BlockEntry, Look, Plan, WindowId};
 use etg_index::Example;
 use etg_span::{Fingerprint, TraceKey};
-use etg_store::TableCheckpoint;
+use etg_store::{Strata, TableCheckpoint};
 use etg_stream::LogicalTime;
 use etg_table::BlockId;
 
@@ -170,19 +170,22 @@ impl RareTraces {
     }
 
     /// For a checkpoint: the strata that have had an example, by the minute in which that was.
-    pub fn strata(&self) -> Vec<(LogicalTime, Vec<u64>)> {
+    pub fn strata(&self) -> Strata {
         const MINUTE_MILLIS: u64 = 60_000;
         let mut all = Vec::from_iter(self.taken_at.iter().map(|(&stratum, at)| (at.0, stratum)));
         all.sort_unstable();
         all.truncate(SAVED_STRATA_MAX);
         let minutes = all.chunk_by(|a, b| a.0 / MINUTE_MILLIS == b.0 / MINUTE_MILLIS);
-        minutes.map(|it| (LogicalTime(it[0].0), it.iter().map(|it| it.1).collect())).collect()
+        let taken = minutes.map(|it| (LogicalTime(it[0].0), it.iter().map(|it| it.1).collect()));
+        Strata { taken: taken.collect(), owes_until: self.owes_until }
     }
 
     /// Takes over the [`Self::strata`] of `checkpoint`, and its looks at the traces that are its own.
     pub fn inherit(&mut self, checkpoint: &TableCheckpoint, is_own: impl Fn(TraceKey) -> bool) {
         self.resume(checkpoint.looks.iter().copied().filter(|it| is_own(TraceKey(it.key))));
-        for (at, strata) in &checkpoint.strata {
+        let Some(Strata { taken, owes_until }) = &checkpoint.strata else { return };
+        self.owes_until = self.owes_until.max(*owes_until);
+        for (at, strata) in taken {
             self.taken_at.extend(strata.iter().map(|&it| (it, *at)));
         }
     }
@@ -281,9 +284,31 @@ mod tests {
         let [mut old, mut new] =
             [(); 2].map(|()| RareTraces { is_on: true, ..RareTraces::default() });
         (1..4).for_each(|name| old.offer(example(name), old.now));
-        new.inherit(&TableCheckpoint { strata: old.strata(), ..Default::default() }, |_| true);
+        new.inherit(&TableCheckpoint { strata: Some(old.strata()), ..Default::default() }, |_| {
+            true
+        });
         (1..5).for_each(|name| new.offer(example(name), new.now));
         assert_eq!(Vec::from_iter(new.next_batch(None).iter().map(|it| it.key)), [4]);
+    }
+
+    #[test]
+    fn a_new_table_gets_no_burst_that_its_predecessor_had_used_up() {
+        let offer = |rare: &mut RareTraces, names: std::ops::Range<u32>| {
+            for name in names {
+                let example =
+                    Example::new(Operation { kind: name as u8, name }, TraceKey(name.into()));
+                rare.offer(example, rare.now);
+            }
+        };
+        let [mut old, mut new] =
+            [(); 2].map(|()| RareTraces { is_on: true, ..RareTraces::default() });
+        offer(&mut old, 0..1_000);
+        new.inherit(&TableCheckpoint { strata: Some(old.strata()), ..Default::default() }, |_| {
+            true
+        });
+        new.now = LogicalTime(3 * SHARD_MILLIS);
+        offer(&mut new, 1_000..2_000);
+        assert_eq!(new.waiting.len(), 3);
     }
 
     fn assert_a_turn_is_left_by(groups: u32) {

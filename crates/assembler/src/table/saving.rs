@@ -12,8 +12,7 @@ use etg_core::{Look, Plan, WindowId};
 use etg_lsm::{FileIndex, page_records};
 use etg_rpc::protocol::CallError;
 use etg_span::{Shard, TraceKey};
-use etg_store::{KeyRange, SortedFile, TableCheckpoint};
-use etg_stream::LogicalTime;
+use etg_store::{KeyRange, SortedFile, Strata, TableCheckpoint};
 use etg_table::IndexKind;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -45,7 +44,7 @@ pub struct Saver<'a> {
     pub rows: RowsSaved,
     /// The looks that were left after that window.
     pub looks: Vec<Look>,
-    pub strata: Vec<(LogicalTime, Vec<u64>)>,
+    pub strata: Option<Strata>,
     pub followed: Followed,
 }
 

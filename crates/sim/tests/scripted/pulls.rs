@@ -39,6 +39,16 @@ fn the_spans_of_a_rare_trace_are_pulled_once_as_each_is_owned() {
 }
 
 #[test]
+fn a_rare_trace_that_lacks_its_parent_is_pulled_again_only_if_it_has_grown() {
+    for (parent_at, blocks_again) in [(150.0, 0), (40.0, 2)] {
+        let served = SdkSpan::new(Server).child_of(0).enters(1, 10.0);
+        let rare = [SdkSpan::new(Server).enters(1, parent_at), served];
+        let record = crowd(400, 25).sdk_trace(&rare).ends_at(160.0).check();
+        assert_eq!(blocks_looked_at(&record, [0.0..30.0, 30.0..140.0]), [1, blocks_again]);
+    }
+}
+
+#[test]
 fn spans_are_still_pulled_beside_the_keys_after_a_collector_of_a_log_is_lost() {
     let script = with_defaults(Script::receivers(2)).nodes(2, 1);
     let script = steadily(script, 20, 40, |at| vec![failed_root(at)]);
