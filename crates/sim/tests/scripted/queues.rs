@@ -84,3 +84,18 @@ fn a_declared_failover_keeps_its_bound_on_waits_while_its_queue_drains() {
 fn a_collector_that_is_cut_off_for_a_moment_keeps_its_queue_awaited() {
     overloaded(cluster(2)).fault(90.0..94.0, Fault::SenderCut(0)).check();
 }
+
+/// The Collector delivers what was due at 46 s, a reach after the trace's end, at about 82 s.
+#[test]
+fn a_trace_with_a_span_in_the_queue_waits_for_that_queue_only_once() {
+    let output_at = |child_sender| {
+        let healthy = |at: u32| [SdkSpan::new(Role::Server).enters(0, f64::from(at) / 20.0)];
+        let script = (200..1_600).fold(cluster(1), |it, at| it.sdk_trace(&healthy(at)));
+        let error = SdkSpan::new(Role::Server).failed().enters(1, 40.0);
+        let child = SdkSpan::new(Role::Internal).child_of(0).enters(child_sender, 40.0);
+        script.sdk_trace(&[error, child]).true_clocks().check().last_output_at()
+    };
+    let (without, with) = (output_at(1), output_at(0));
+    assert!(without < seconds(110.0), "the queue alone takes until {without:?}");
+    assert!(with < without + seconds(10.0), "it waits twice, until {with:?} and not {without:?}");
+}
