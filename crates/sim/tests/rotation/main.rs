@@ -118,7 +118,7 @@ fn so_it_is_in_the_seeds_that_have_failed() {
         println!("seed {seed}");
         accounting::run(seed, &ALL[..10]);
     }
-    [30_569, 31_718, 31_763, 40_451, 42_983, 43_341, 44_882]
+    [30_569, 31_718, 31_763, 40_451, 42_983, 43_341, 44_882, 100_642, 101_618, 102_087, 104_559]
         .into_iter()
         .for_each(|seed| accounting::run(seed, &ALL));
 }

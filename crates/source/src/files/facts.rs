@@ -48,6 +48,8 @@ pub struct Facts {
     pub start: u64,
     /// Before that, it has the rest of a protobuf record.
     pub is_cut: bool,
+    /// Its hole ends within a line or record. That of a freed start nearly always does, and that of a truncation seldom.
+    pub is_freed_within_record: bool,
     /// It begins with just one newline, which may be the last of the file before it.
     pub begins_with_newline: bool,
     /// It is JSON, and lacks more than a newline at its end. That is known along with `end`.
@@ -348,8 +350,17 @@ fn beginning(
         let cut = memchr::memchr(b'\n', whole).filter(|_| hole > 0 && !is_binary);
         let lines = &whole[cut.unwrap_or(0)..];
         let head_bytes = whole.len().min(Sample::BYTES_MAX as usize);
+        let begins_whole = match format {
+            Format::OtlpProto => start <= hole,
+            Format::OtlpJson => rest.starts_with(b"{\""),
+            Format::Lines => {
+                rest.starts_with(b"\n\n")
+                    || first_span.as_ref().is_some_and(|it| it.bytes.start == start)
+            }
+        };
         facts = Facts {
             hole,
+            is_freed_within_record: hole > 0 && !begins_whole,
             start,
             is_cut: start > hole,
             begins_with_newline: !is_binary

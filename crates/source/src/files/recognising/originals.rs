@@ -41,6 +41,7 @@ impl Search<'_> {
                 inode.born_nanos,
             )
         });
+        let proven = proven_copies(&anchors, &found.others);
         let mut new = BTreeMap::<u64, Seen>::new();
         for Other { seen, copy_of } in &mut found.others {
             let Some(first) = &seen.facts.first_span else { continue };
@@ -68,6 +69,7 @@ impl Search<'_> {
                         seen,
                         (known, holder),
                         (is_at_anchor, found.truncated.contains_key(&known.id)),
+                        proven.get(&known.id).map_or(&[], Vec::as_slice),
                     )?,
                 };
                 if is_copy {
@@ -98,12 +100,13 @@ impl Search<'_> {
     }
 
     /// Whether `seen` has the bytes of a `known` file at the same offsets. Its first span may be known to be `at_anchor`,
-    /// and that file may have been `truncated`.
+    /// that file may have been `truncated`, and other files may be `proven` by an anchor to be its copies.
     fn is_copy(
         &mut self,
         seen: &Seen,
         (known, holder): (&Known, Option<&Seen>),
         (is_at_anchor, is_truncated): (bool, bool),
+        proven: &[Seen],
     ) -> io::Result<bool> {
         let comparison = self.compare(seen, known)?;
         // With a reach in lines, a closed file has not grown.
@@ -120,7 +123,7 @@ impl Search<'_> {
             let is_likely = match known.chain {
                 _ if known.is_spanless() => false,
                 Some(_) if known.file.anchors.is_empty() => has_all,
-                Some(_) => has_all && is_truncated && !self.is_live(&seen.entry.name),
+                Some(_) => has_all && self.may_be_freed_copy(seen, is_truncated, proven)?,
                 None if known.file.anchors.is_empty() && !self.is_live(&seen.entry.name) => {
                     has_all && seen.facts.length == known.length
                         || !seen.is_idle()
@@ -139,6 +142,23 @@ impl Search<'_> {
             && self.agree(seen, holder)?)
     }
 
+    /// Whether `seen` can be the copy of an open file whose start was freed before, and which is now gone or `truncated`. Its hole
+    /// may as well be that of a truncation, and its records may merely end alike. A `proven` copy can tell, unless it is compressed.
+    fn may_be_freed_copy(
+        &mut self,
+        seen: &Seen,
+        is_truncated: bool,
+        proven: &[Seen],
+    ) -> io::Result<bool> {
+        for copy in proven.iter().filter(|it| !it.is_compressed()) {
+            if self.examiner.check(copy, seen.facts.first_span.as_slice())? == [Finding::Other] {
+                return Ok(false);
+            }
+        }
+        let lacks_copy = is_truncated && !proven.iter().any(Seen::is_compressed);
+        Ok(!self.is_live(&seen.entry.name) && (seen.facts.is_freed_within_record || lacks_copy))
+    }
+
     /// Whether `seen` has nothing but bytes of a `known` file, whose anchor at `start` is its first span.
     fn is_piece(
         &mut self,
@@ -154,4 +174,20 @@ impl Search<'_> {
         let Some(holder) = holder else { return Ok(last.bytes.end <= known.length) };
         Ok(matches!(self.examiner.check(holder, &[last])?[..], [Finding::Same | Finding::InHole]))
     }
+}
+
+/// For each known file, those of the `others` whose first span is at one of its `anchors`, which are listed by their checksums.
+fn proven_copies(
+    anchors: &BTreeMap<u64, Vec<(&Known, u64)>>,
+    others: &[Other],
+) -> BTreeMap<FileId, Vec<Seen>> {
+    let mut proven = BTreeMap::<_, Vec<_>>::new();
+    for Other { seen, .. } in others {
+        let Some(first) = &seen.facts.first_span else { continue };
+        let originals = anchors.get(&first.checksum).into_iter().flatten();
+        for (known, _) in originals.filter(|it| it.1 == first.bytes.start) {
+            proven.entry(known.id).or_default().push(seen.clone());
+        }
+    }
+    proven
 }
