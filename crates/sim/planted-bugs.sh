@@ -958,7 +958,7 @@ plant failover-is-ignored 'a_lost_zone_costs with_a_failover_a_receiver_that_was
     'failover_millis.unwrap_or(u64::MAX)' 'u64::MAX'
 plant quick-retries-mark-traces with_quick_retries \
     'retry_millis.is_some()' 'false'
-plant slow-write-is-awaited-twice a_slow_write_is_waited_for_once \
+file=senders/src/delays.rs plant slow-write-is-awaited-twice a_slow_write_is_waited_for_once \
     'rest_millis + NEXT_REQUEST_MILLIS' 'rest_millis + NEXT_REQUEST_MILLIS + millis'
 file=senders/src/faults.rs plant a-brief-return-ends-a-failure 'back_only_between_two_tries through_a_crash_loop_beside' \
     'earlier.slot.is_some()' 'false'
