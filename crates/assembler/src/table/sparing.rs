@@ -34,7 +34,7 @@ impl Table<'_> {
         for &Due { key, id, .. } in if panel.can_veto() { batch } else { &[] } {
             let weights = |kept: &mut Kept| match &kept.row.state {
                 State::Released(it) if !it.is_resent => {
-                    it.dropped_with.as_deref().map(postcard::from_bytes::<Weights>)
+                    it.dropped_with.as_deref().map(|it| postcard::from_bytes::<Weights>(it))
                 }
                 _ => None,
             };
