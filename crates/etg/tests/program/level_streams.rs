@@ -27,6 +27,13 @@ fn world_with(streams: [&[(&str, Range<u32>)]; 2]) -> World {
 /// Makes the store, and lets the streams go on from these `ends`. Every trace from `first` on must be whole, and any partial one marked.
 #[track_caller]
 fn assert_whole_from(world: &World, ends: [u32; 2], first: u32) {
+    if let Some(number) = first_wrong_trace(world, ends, first) {
+        panic!("trace {number}");
+    }
+}
+
+/// The first trace that breaks the demands of [`assert_whole_from`].
+fn first_wrong_trace(world: &World, ends: [u32; 2], first: u32) -> Option<u32> {
     world.etg("init --streams streams --store store --reach 100").succeeds();
     (0..)
         .zip(ends)
@@ -34,11 +41,11 @@ fn assert_whole_from(world: &World, ends: [u32; 2], first: u32) {
     world.up(FLAGS).succeeds();
     let mut cat = world.etg("cat --store store --format lines");
     let (output, marks) = (String::from_utf8(cat.succeeds().stdout()).unwrap(), cat.stderr());
-    for number in (0..200_000).step_by(200) {
+    (0..200_000).step_by(200).find(|&number| {
         let spans = output.matches(&format!("a{number}|")).count();
         let is_marked = marks.contains(&format!("trace a{number} is possibly incomplete"));
-        assert!(spans == 2 || number < first && (spans == 0 || is_marked), "trace {number}");
-    }
+        !(spans == 2 || number < first && (spans == 0 || is_marked))
+    })
 }
 
 #[test]
@@ -118,4 +125,17 @@ fn a_stream_whose_rotated_files_are_all_deleted_is_aligned_too() {
 fn so_is_one_whose_producer_is_behind() {
     let world = world_with([&[("s00.log", 30_000..33_000)], &[("s01.log", 0..39_000)]]);
     assert_whole_from(&world, [33_000, 39_000], 30_000);
+}
+
+#[test]
+fn so_is_one_beside_an_empty_file() {
+    let wrong_trace = |has_empty_file: bool| {
+        let world = world_with([&[("s00.log", 30_000..33_000)], &[("s01.log", 0..33_000)]]);
+        if has_empty_file {
+            fs::write(world.stream(2), "").unwrap();
+        }
+        first_wrong_trace(&world, [33_000; 2], 30_000)
+    };
+    assert_eq!(wrong_trace(false), None);
+    assert_eq!(wrong_trace(true), None, "the empty file undoes the alignment");
 }
