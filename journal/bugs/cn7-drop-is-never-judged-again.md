@@ -30,6 +30,6 @@ If nothing drops it then, it is resent as for `etg keep`, but with its own verdi
 | Add up the evidence of the late spans alone | A copy would count twice towards `max_spans`, and the trace must be pulled for the resending anyway |
 | **Keep the evidence, and let it decide whether to judge again** | Chosen |
 
-**Cost.** Some tens of bytes in the records of such a trace. Each further verdict counts in its policy's matches, and the trace still counts as dropped, and also as resent. A trace that was dropped under version 15, or whose policies have been replaced and have left the lookback, stays dropped.
+**Cost.** Some tens of bytes in the records of such a trace. Each further verdict counts in its policy's matches, and the trace still counts as dropped, and also as resent. A trace that was dropped under version 15 stays dropped. So does one whose set of policies was replaced more than about a hold and a reach ago, even within the lookback and if the same `drop` is still in force ([LF3](lf3-drop-is-final-after-a-change-of-policies.md)).
 
 **Tests.** `export::routing::an_error_trace_that_outgrows_its_drop_is_exported`, and the scripts `keeping::an_error_trace_is_resent_whole_and_once_when_it_outgrows_its_drop` and `error_traces_that_outgrow_their_drop_cost_no_request_each`.

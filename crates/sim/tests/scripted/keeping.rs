@@ -225,6 +225,26 @@ fn an_error_trace_is_resent_whole_and_once_when_it_outgrows_its_drop() {
     }
 }
 
+/// The `drop` stays in force, and the late spans come 90 s after the change, with a lookback of 300 s.
+#[test]
+fn so_it_is_after_an_unrelated_policy_was_added() {
+    const KEEP_SLOW: &str = "{name: slow, type: latency, latency: {threshold_ms: 900000}}";
+    let sent_with = |policies: &[&str]| {
+        let late = [110.0; 3].map(|time| at(time).child_of(0));
+        let script = with_outgrowable(DROP_SMALL)
+            .lookback_seconds(300.0)
+            .reconfigured_at(20.0, 5.0, 300.0, 30.0)
+            .later_policies(Some(stored_policies(policies)))
+            .sdk_trace(&[&[at(1.0).failed()][..], &late].concat());
+        let script = (0..190).fold(script, |it, time| it.sdk_trace(&[at(time.into())]));
+        let record = script.true_clocks().check();
+        assert_eq!((record.counts.traces, record.counts.late_spans), (1, 3));
+        sent(&record)
+    };
+    assert_eq!(sent_with(&[DROP_SMALL]), [(0, Resent, 4)]);
+    assert_eq!(sent_with(&[DROP_SMALL, KEEP_SLOW]), [(0, Resent, 4)], "the trace stays dropped");
+}
+
 #[test]
 fn error_traces_that_outgrow_their_drop_cost_no_request_each() {
     let script = |traces| {
