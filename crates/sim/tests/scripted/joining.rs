@@ -2,7 +2,7 @@
 
 use etg_sim::Fault::{Left, Vanish};
 use etg_sim::Host::{Assembler, Collector};
-use etg_sim::{CallKind, Record, Script, Wholeness};
+use etg_sim::{CallKind, Record, Scenario, Script, Wholeness, run};
 
 use crate::tables::shard_counts;
 
@@ -33,15 +33,18 @@ fn six_machines_join_one_by_one_and_leave_again_under_one_leader_and_no_node_is_
         let offset = 3.0 * machine as f64;
         absent(absent(script, machine, ..5.0 + offset), machine, 45.0 + offset..)
     });
-    let record = script.blames_no_node().check();
+    let record = script.clone().blames_no_node().check();
     assert_eq!(record.leader_ids(), [0]);
     assert!(
         (3..9).any(|id| is_asked(&record, id, 45.0..50.0)),
         "a new assembler should get a shard"
     );
     // All nine are there from 29 to 54 s, and the work goes round them once in 20 s.
+    // A single round is uneven by chance, so several latencies are added up.
+    let records = Vec::from_iter((0..6).map(|seed| run(&Scenario { seed, ..script.scenario() })));
     let calls = |id| {
-        record.calls_of(CallKind::Index, 32.0..54.0).filter(|it| it.to == Collector(id)).count()
+        let all = records.iter().flat_map(|it| it.calls_of(CallKind::Index, 32.0..54.0));
+        all.filter(|it| it.to == Collector(id)).count()
     };
     let calls = Vec::from_iter((0..9).map(calls));
     let equal_share = calls.iter().sum::<usize>() / 9;
