@@ -17,4 +17,4 @@ It fails again, by 4 s, since [FU1](fu1-late-follow-ups-hold-whole-traces.md) wa
 It failed by 12 s once the table recorded tenants. Full files were still copied one at a time. With two at a time it passes.
 
 `connected_sender_outwaits_a_lost_receiver` passes by chance since the leader polls for requests to keep traces, which shifts the simulator's latencies. The bug is not fixed.
-The same scenario fails with three of the next eight seeds for its latencies. One of those is frozen as `late_export_outwaits_a_lost_receiver`, and is the known failure now.
+The same scenario fails with three of the next eight seeds for its latencies. One of those is frozen as `late_export_outwaits_a_lost_receiver`, and later passed by chance too. So the known failure now runs it with sixteen sets of latencies.
