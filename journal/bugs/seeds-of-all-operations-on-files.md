@@ -30,8 +30,7 @@ Each of these pairs of histories leaves the same folder, and the oracle wanted a
 Later its writer, which does not append, goes on at its old offset, and the file has a hole. In the other history, the writer appends and has written as many bytes since that look, and the file is truncated again under a writer that does not.
 Those bytes are lost, and the hole is their only sign. So each truncation under such a writer may now have one further mark.
 
-**The truncated file is deleted** (12119, 21544). While no cluster runs, a file gains a record, and is truncated, rotated and deleted. In the other history it is rotated and deleted without that record, which must change nothing.
-The sign of a truncation is an inode with other bytes. So the oracle now forgets it when that inode's last name goes. This is [KA8](ka8-lines-that-leave-no-sign.md).
+**The truncated file is compressed** (12119, 21544). This was first taken for a deletion, which leaves no sign. It is a bug: [LF1](lf1-truncated-and-compressed-file.md).
 
 ## Cost and what remains
 

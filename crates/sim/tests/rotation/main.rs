@@ -113,7 +113,7 @@ fn so_it_is_in_the_seeds_that_have_failed() {
     let doubled = [10_145, 15_133, 20_023, 22_186, 22_567];
     let left_out = [10_317, 20_354, 21_633, 21_922, 22_064, 22_369];
     let halted = [20_223, 20_565, 21_125, 21_317];
-    let marked_wrongly = [10_065, 11_319, 12_119, 13_029, 13_280, 14_013, 21_544];
+    let marked_wrongly = [10_065, 11_319, 12_119, 13_029, 13_280, 14_013];
     for seed in [&doubled[..], &left_out, &halted, &marked_wrongly].concat() {
         println!("seed {seed}");
         accounting::run(seed, &ALL[..10]);
@@ -121,6 +121,11 @@ fn so_it_is_in_the_seeds_that_have_failed() {
     [30_569, 31_718, 31_763, 40_451, 42_983, 43_341, 44_882, 100_642, 101_618, 102_087, 104_559]
         .into_iter()
         .for_each(|seed| accounting::run(seed, &ALL));
+}
+
+#[test]
+fn so_it_is_if_a_truncated_file_is_compressed_and_its_successor_copied() {
+    accounting::run(21_544, &ALL[..10]);
 }
 
 #[test]

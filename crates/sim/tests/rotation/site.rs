@@ -284,6 +284,8 @@ impl Site {
         let Some(name) = self.random.choice(packed) else { return };
         let (path, mut bytes) = (self.folder.join(&name), Vec::new());
         GzDecoder::new(File::open(&path).unwrap()).read_to_end(&mut bytes).unwrap();
+        let sign = Sign::Truncated(path.metadata().unwrap().ino());
+        self.destroyed.retain(|it| it.1 != sign);
         let rest = bytes.split_off(self.random.usize(..=bytes.len()));
         println!("{} bytes of {name} are uncompressed", bytes.len());
         let mut file = self.create(name.strip_suffix(".gz").unwrap(), true);
@@ -306,7 +308,11 @@ impl Site {
         let mut packed =
             GzEncoder::new(self.create(&format!("{name}.gz"), true), Compression::fast());
         packed.write_all(&fs::read(self.folder.join(name)).unwrap()).unwrap();
-        packed.finish().unwrap();
+        let packed = packed.finish().unwrap().metadata().unwrap().ino();
+        // The compressed file shows a truncation as well as its source did.
+        let source = Sign::Truncated(self.folder.join(name).metadata().unwrap().ino());
+        let signs = self.destroyed.iter_mut().filter(|it| it.1 == source);
+        signs.for_each(|it| it.1 = Sign::Truncated(packed));
         self.delete(name);
     }
 

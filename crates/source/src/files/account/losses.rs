@@ -283,12 +283,19 @@ impl Account<'_> {
                 || u64::from(gzip.length) < accounted
                     && (accounted <= u32::MAX.into() || present > 0);
         }
-        if facts.gzip.is_some_and(|it| it.is_blank) || has_source {
+        if has_source {
             return true;
         }
         let family = self.names.naming.family(&entry.name);
         // A file that has left from under its live name may be the source, whatever else has aged out meanwhile.
         let was_live = |it: &(FileId, KnownFile)| it.1.name == family && self.is_live(&it.1.name);
+        if facts.gzip.is_some_and(|it| it.is_blank) {
+            // That file may have gained lines and been truncated, unless another has what it had.
+            return departures
+                .iter()
+                .filter(|it| was_live(it))
+                .all(|it| self.has_left_no_doubt(it.0));
+        }
         if facts.gzip.is_none() && departures.iter().any(was_live) {
             return false;
         }
@@ -304,6 +311,16 @@ impl Account<'_> {
                 }
         });
         source.map(|it| departures.remove(it)).is_some()
+    }
+
+    /// Whether the file `id`, which has left the folder, was empty or is in a gzip file there.
+    fn has_left_no_doubt(&self, id: FileId) -> bool {
+        let bytes = self.accounted_bytes(id);
+        let has_it = |other: &Other| {
+            let is_copy = other.copy_of.as_ref().is_some_and(|it| it.id == Some(id));
+            other.seen.facts.gzip.is_some_and(|it| is_copy || it.length == bytes as u32)
+        };
+        bytes == 0 || self.found.others.iter().any(has_it)
     }
 
     /// Records a `loss` of lines that were written under the name `family`, unless this revision has one already.
