@@ -17,7 +17,7 @@ Older entries use older words, and the later entry of two on one subject describ
 9. [A version covers formats, and no rules](versions-cover-formats.md). Old stores stay readable, and fixed bugs need not be kept for them.
 10. [Simulation](simulation.md). The real nodes run under faults from a seed, with a checker for each promise.
 
-[Where the time goes](where-the-time-goes.md) explains why the target is not met. [What is open](open-work.md) lists the unfinished work, and [the full list of limits](limits.md) the fine print of the guarantees.
+[Beyond one machine](beyond-one-machine.md) explains why the target is not met. [What is open](open-work.md) lists the unfinished work, and [the full list of limits](limits.md) the fine print of the guarantees.
 The rest of this page lists all entries by subject.
 
 ## The baseline
@@ -194,7 +194,11 @@ was doing other work too. Every answer was right.
 - [The figures of version 15](figures-of-version-15.md): each aim as met or missed, beside the release, the first engine and the Collector.
 - [Why the incident takes more CPU than in version 14](the-incidents-profile.md): the rule for holding, a flat profile, and guesses that gained nothing.
 - [A slow receiver](slow-receiver.md): it cost more than a dead one, and now drains without stopping.
-- [A slow collector](slow-collectors.md): two ways to avoid it hit healthy ones, and were taken back.
+- [A slow machine](slow-collectors.md): nodes measure their own starvation, and the leader excludes the worst.
+- [A file for opened records](spilled-records.md): a slow window no longer caps the throughput.
+- [Pulls by purpose](pulls-by-purpose.md): only owned blocks are fetched and opened whole.
+- [Waiting for queues](waiting-for-queues.md): what the wait on a slow bucket and after a lost zone consists of.
+- [Releasing a wave](releasing-a-wave.md): the limits of deciding and of the exporter.
 - [The highest rate](highest-rate.md): 2M to 6M on many machines, too few shards, and a loss of power.
 - [Where the time goes in version 16](time-in-version-16.md): at 2M spans/s, before and after the work on growing waits.
 - [Beyond one machine](beyond-one-machine.md): what gives first in version 16, from 3M spans/s up.

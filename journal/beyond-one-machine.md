@@ -29,3 +29,30 @@ So the runs show what gives first, and are no figures for dedicated machines. Ea
 4. **A step waits for the slowest collector three times in a row**, on the shard's one thread.
 
 The benchmark had a fault of its own: each machine's exporter named another port, so all but one exited. In the large incident a wrong flag kept them from starting, and `etg cat` got nothing either.
+
+## The second question
+
+The build was 7ddaaf4f, with a balancer that takes the receivers in turn. Each column is one run of 30 to 75 s on shared machines. Three earlier runs are left out, as a sender's machine fell 16 s behind.
+
+**No run kept the 10 s.** The highest rate that has is still 2M, on one machine. But calm traffic is output at 12M, and an incident at 4M.
+
+| | Sale, 6M | Sale, 12M | Incident, 4M | Incident, 12M | Lost zone, 3M |
+|---|---|---|---|---|---|
+| Machines of eight cores for nodes | 15 | 27 | 15 | 27 | 15 |
+| Answer | Right | Right | Right | Unfinished: 25% came | Unfinished: 3% came |
+| **Wait at the backend**, s: median, p99, longest. The limit is 6.2 | 9.3, 13.6, **14.4** | 13.5, 25.5, **27.1** | 9.0, 10.4, **11.2** | Over 98 | Over 145 |
+| The slowest request, s | 2.4 | 3.9 | 1.0 | 4.7 | 26 |
+| Indexing: half of the collectors, 90%, the last | 0.06, 0.08, 0.10 | 0.05, 0.06, 0.07 | 0.05, 0.07, 0.08 | 0.12, 0.14, 0.14 | 0.10, 0.14, 0.15 |
+| From the reach to the plan, mean | 3.8 | 11.7 | 2.7 | 6.3 | 45 |
+| Assembling: half of the shards, 90%, the last | 0.41, 0.54, 0.73 | 0.40, 0.55, 0.74 | 0.42, 0.57, 0.74 | 5.7, 7.7, 8.4 | 7.1, 14, 16 |
+| A step in ms: keys, pulls, deciding | 143, 36, 5 | 124, 19, 8 | 59, 53, 45 | 303, 1,381, 335 | 118, 939, 438 |
+| Times that the log is read | 1.13 | 1.09 | 1.18 | 4.6 | 8.2 |
+| % of a machine's cores: `etg`, stolen, idle | 6 to 17, 0 to 26, 57 to 82 | 7 to 25, 0 to 52, 31 to 79 | 3 to 30, 1 to 17, 58 to 80 | 7 to 49, 0 to 40, 32 to 80 | Up to 22, 0 to 19, over 50 |
+| Largest node of 512 MB | 365 | 388 | 431 | **535** | **544** |
+
+The benchmark calls the last column wrong, as it does whenever traces are missing and none has come for 10 s. The runs do not show that the missing traces would have come. The web UI was not run.
+
+## What stands in the way
+
+1. **In calm traffic, the time before the plan.** A window takes 0.74 s at any rate. At 12M no request was over 3.9 s late, but the plan came 11.7 s after the reach on average. Receivers on slow machines are not excluded, and [a queue counts twice](bugs/sq4-trace-waits-for-a-queue-twice.md). That explains only part of it.
+2. **In a backlog, old blocks.** [Searches and turns read the log again and again](bugs/zl1-backlog-on-many-machines.md), and pulls then take most of a step.

@@ -6,7 +6,7 @@ In the order of harm, beyond the [known issues](../docs/known-issues.md), whose 
    The outside check's `partitions-gained` once had one wrong trace of 22, which was not explained ([the whole run](check-of-everything.md)).
    Three forms of input are read differently without a word: spaces after a line's last tag, lines that end in a lone carriage return, and policies in another Unicode normal form.
 2. **Stops.** A disk that cannot hold the senders' queues stops until an operator acts or those senders give up (902, 105).
-3. **The target is not met.** [At 12M on shared machines](where-the-time-goes.md), waits were 73 to 97 s when calm, while the machines were mostly idle. [A slow receiver](slow-receiver.md) delays all traces without bound, slow collectors are taken back too soon,
+3. **The target is not met.** [The runs on many machines](beyond-one-machine.md) have what stands in the way. [A slow receiver](slow-receiver.md) delays all traces without bound, slow collectors are taken back too soon,
    and a slow assembler's shards move back and forth. Every aim for CPU and cost is missed. Bugs 35, 36, 70, 76 and 181 remain. Ten minutes of the incident, the ramp and an hour's soak were not measured on today's code.
 4. **Long waits after faults.** Bugs 1241, 1244, 1104, 1086 and 1181. The model of the senders has about 2,500 lines, against 1,802 before it.
 5. **Policies and readers.** `always_sample` delays error traces unless `--shed` is given (982). An export to one Kafka broker reaches 290,000 of the 385,000 spans/s that a burst needs.

@@ -10,8 +10,8 @@ A linked number leads to the entry with the cause and what was tried. Its tests 
 Each entry has the conditions, and says whether a test shows it.
 
 - Senders: [KB1](kb1-paused-forwarder.md), and [FA6](rc2-backlog-is-refused.md).
-- Files: [KA8](ka8-lines-that-leave-no-sign.md), [a hole before the first block](hole-before-the-first-block.md), [failing seeds](seeds-of-all-operations-on-files.md) and [FD6](fd6-records-that-share-a-line.md).
-- Exporters and retention: [CN7](cn7-drop-is-never-judged-again.md), [FX1](fx1-burst-loses-a-healthy-tenants-traces.md), [KA6](ka6-deleted-traces-are-forgotten-early.md) and [KA4](ka4-two-suspected-losses.md).
+- Files: [KA8](ka8-lines-that-leave-no-sign.md), [LF1](lf1-truncated-and-compressed-file.md), [rare chains](seeds-of-all-operations-on-files.md) and [FD6](fd6-records-that-share-a-line.md).
+- Exporters and retention: [LF3](lf3-drop-is-final-after-a-change-of-policies.md), [KA6](ka6-deleted-traces-are-forgotten-early.md) and [KA4](ka4-two-suspected-losses.md).
 
 ## Partial traces after faults
 
@@ -27,7 +27,7 @@ Most of these take no fault. Spans that come after the output become late record
 
 - With `--reach` in lines, traces that are a few reaches away from a skipped record can get `near_gap` in a backlog. After outages or changes of the settings, `etg verify` can call a store wrong for a marked trace that has lost spans to the lookback. ([The runs](../check-of-early-sending-and-keeping.md#the-whole-check))
 - An error trace that takes spans from [its sampled output](../../crates/policy/README.md) is marked `began_before_lookback` even if it is whole. ([PO17](po17-sampled-job-fails-later.md))
-- Streams that are not level: [KB11](sr17-streams-that-begin-unlevel.md). Answers that hide a second: [KB6](kb6-unanswered-call-is-called-complete.md). Masked peers: [CN3](cn1-redaction-changes-the-hold.md). Peers that seem usual: [MK1](mk1-peer-is-usual-by-chance.md).
+- Streams that are not level: [KB11](sr17-streams-that-begin-unlevel.md) and [LF2](lf2-empty-file-undoes-the-alignment.md). Answers that hide a second: [KB6](kb6-unanswered-call-is-called-complete.md). Masked peers: [CN3](cn1-redaction-changes-the-hold.md). Peers that seem usual: [MK1](mk1-peer-is-usual-by-chance.md).
 
 ## Policies and counts
 
@@ -48,6 +48,7 @@ These have no test:
 
 ## Stops
 
+- On many machines a backlog can feed itself, and nodes then exceed their budgets. Only benchmarks show that ([ZL1](zl1-backlog-on-many-machines.md)), and an untraced wrong answer on a starved machine ([ZL2](zl2-wrong-answer-on-a-starved-machine.md)).
 - A log can use up the inodes ([FA8](ot2-own-files-use-up-the-inodes.md)), and one request can outlast a collector's call ([EN2](en2-block-outlasts-its-call.md)).
 - If `--log-size` or the disk holds less than a reach and 4 s of peak traffic, the intake stops without any fault. A burst or a fault that fills a larger log stops it until an operator acts. So do the senders' queues after a backend's outage has filled the disk, if they and a minute of traffic exceed [what it can take](../../crates/store/README.md#a-full-disk). Nothing acknowledged is lost, and `etg status` says what to do. Raise the size, or give none. ([105](105-calm-traffic-stops-a-small-log.md), [902](902-backlog-after-a-full-disk.md))
 - With `--reach` in lines, files that are numbered upwards, as by Log4j 2, can halt the cluster if a stream rotates twice while no collector looks and has no older file. Renumber them as the message says, or use `--reach-time`. One case of the check FE1 halts so. ([FE1](fe1-rotations-that-count-upwards.md))
@@ -82,7 +83,7 @@ These have no test:
 
 | What happens | Workaround | Test |
 |---|---|---|
-| The store's version can rise beside an older copy of an exporter with `--shares` ([FX3](fx3-version-rises-beside-an-older-copy.md)) | Replace all copies first | None |
+| The store's version can rise beside an older copy of an exporter with `--shares` ([FX3](fx3-version-rises-beside-an-older-copy.md)) | Replace all copies first | In [known-failures.txt](../../known-failures.txt) |
 | Kubernetes before 1.34 ignores the receivers' `minReadySeconds`, so a rolling update leaves no time between them | | O10 |
 
 These have no test:
@@ -108,7 +109,7 @@ Traces stay whole in all of these.
 - If the only sender that is connected to a receiver vanishes, that receiver counts as cut off until another sender reaches it. So can a receiver whose senders have all moved away in a cut, unless [the log's return ends that](../../crates/senders/README.md#receivers-faults-in-detail). Meanwhile all traces wait about 25 s and are marked. Restart that receiver, or declare a `--failover`. This has no test.
 - A drain can delay traces by some seconds if it moves a sender with a slow clock. In one simulation, output resumed 79 s after everything had been paused for minutes. ([The seeds](../senders-gate.md#what-is-left))
 - In simulations, a drain of all receivers at once has made traces wait 68 s, and spans that are up to 12 s old have passed for a queue of up to 10 s. ([VS3](vs3-untraced-seeds.md))
-- A leader that is cut off from most collectors delays traces by about 7 s. Assemblers that cannot hear each other take turns to lead, which costs reads. ([SD4](sd4-partial-cuts-between-nodes.md))
+- A leader that is cut off from most collectors delays traces by about 7 s. If a leader fails while its successor cannot hear it, traces wait up to 5 s longer. ([SD4](sd4-partial-cuts-between-nodes.md))
 - Without a load balancer, a receiver's stop counts as a kill, so a rolling restart makes traces wait up to 40 s. Declare `--balanced` or `--sender-retry` if they are true. ([360](360-drain-without-a-balancer.md))
 - Without `--failover` or `--sender-retry`, a receiver that is lost and not replaced at the same address makes all traces wait about 24 s, and marks them, for ten minutes. `etg reconfigure` ends that at once. ([71](71-receiver-not-replaced.md))
 - During a `helm upgrade` that changes the settings, traces can take 14 s to reach the backend. This has no test. ([1181](1181-backend-waits-in-a-helm-upgrade.md))
@@ -138,10 +139,11 @@ Traces stay whole in all of these.
 - If a sender's link loses packets, and its receiver has no other sender without losses, all traces can wait 75 s. This has no test.
 - On a busy machine, `etg status` has said `backlog` long after a fault. The check `bucket-brownout` shows that, and is not yet listed as an expected failure.
 - At 2M OTLP spans/s with a fifth of the traces failing and no fault, 29% waited over 10 s in one run of six, and up to 15.7 s. Only the benchmark `real-burst` shows it. ([The runs](../cost-of-version-14.md))
-- At 2M spans/s with a fifth of the traces timing out, traces have waited up to 35 s on a bucket with a long tail. Errors that come 30 s after their other spans have waited over 47 s there, and 37 s from Kafka. More collectors have helped with late errors. ([76](76-bursts-wait-too-long.md))
-- All traces wait for the slowest sender and the slowest node, so a slow machine costs more than a dead one. On shared virtual machines they waited 73 to 97 s at 12M spans/s when calm, and over 95 s at 6M with 15% failing. Take a slow machine out of service, and keep each Collector under 100,000 spans/s. Only benchmarks such as `target-slow-receiver` show it. ([Where the time goes](../where-the-time-goes.md))
+- At 2M spans/s, a fifth of the traces timing out or failing 30 s late [misses the 10 s](../time-in-version-16.md). ([76](76-bursts-wait-too-long.md))
+- All traces wait for the slowest sender, and [twice](sq4-trace-waits-for-a-queue-twice.md) if they have a span in its queue. Keep each Collector under 100,000 spans/s. [The runs on many machines](../beyond-one-machine.md) have the figures.
+- On a disk of 15 MB/s, the waits of late errors grow without end. The collector's file of indexes is probably the cause, as it is read and written under the cache's lock. This has no test.
 - In ten minutes with 15% of 2M spans/s failing, a third of those by timeouts, waits on such machines grew to 8 minutes. Taking over a shard in such an incident has taken 73 s. Both known causes are fixed. It was not run again at that rate. ([1200](1200-held-traces-are-decoded-again.md))
-- After the loss of a zone with 15% failing, traces wait up to 52 s at 500,000 spans/s. At 2M they waited about 60 s for as long as the traffic lasted. Only a benchmark shows it. ([1201](1201-late-spans-after-a-lost-zone.md))
+- After the loss of a zone with 15% failing, traces wait [longer than 35 s](../time-in-version-16.md). Only a benchmark shows it. ([1201](1201-late-spans-after-a-lost-zone.md))
 - An error trace waits behind a backlog of sampled traces: up to 40 s after a pause of 50 s, with 25,000 sampled traces a second on an assembler of 96 MB. ([The runs](../collapse.md#what-is-left))
 - When jobs with over a million spans between them fail at once, other traces wait: 13 to 21 s for 200 jobs of 6,000 spans, on one assembler of 96 MB. Add assemblers. ([35](35-many-large-traces.md))
 - A request of 290,000 tiny failing traces takes an assembler about 2 s. One every 8 s makes other traces wait 9 to 12 s. In a file or Kafka, one delays them to 20 s, and six to a minute. Limit untrusted senders' batches, or add assemblers. ([36](36-tiny-failing-traces.md))
