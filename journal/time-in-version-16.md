@@ -23,3 +23,44 @@ These are single runs of 610bcb1e on one virtual machine of 32 cores, with nodes
 moves 80,000 a second at best, so it is 36 s behind after the minute. The waits of a fault are those of the minute after it began.
 
 The machine mostly waits, so the work is on how the nodes coordinate. [On many machines](beyond-one-machine.md), other things give first.
+
+## After it
+
+These are release builds on a quiet machine. The incident, the timeouts and the slow machine are of 8427e397 with the seed 7201, and the others of 7ddaaf4f with the seeds 7401 to 7403. Each is one run.
+
+| `target-` | `sale` | `incident` | `timeouts` | `slow-machine` | `late-errors` | `zone-lost` |
+|---|---|---|---|---|---|---|
+| Seconds of traffic | 20 | 36 | 45 | 40 | 60 | 75 |
+| **Wait at the backend**, s: median, p99, longest | 7.7, 8.7, **9.2** | 8.0, 9.0, **9.7** | 8.6, 9.8, **10.5** | 8.0, 8.9, **11.3** | 8.3, 9.5, **63** | 25, 38, **45** |
+| The aim, and the limit | 10, 6.2 | 10, 6.2 | 10, 6.2 | 11, 6.2 | 12, 6.2 | 35, 27 |
+| The longest on the page | | 9.2 | 19.0 | | | |
+| From the reach to the plan, mean | 1.5 | 1.4 | 1.4 | 1.4 | 1.3 | 18 |
+| Assembling: half of the shards, 90%, the last | 0.12, 0.23, 0.23 | 0.25, 0.34, 0.40 | 0.50, 0.62, 0.67 | 0.27, 0.38, 0.43 | 0.48, 0.57, 0.60 | 1.4, 1.7, 1.7 |
+| A step in ms, and of that deciding | 49, 2 | 141, 65 | 217, 129 | 146, 61 | 218, 55 | 295, 167 |
+| % of the cores: `etg`, lab and bucket, idle | 10, 13, 77 | 35, 17, 48 | 54, 20, 26 | 30, 16, 53 | 38, 16, 46 | 45, 20, 36 |
+| Times that spans are inflated again; the log is fetched | 0.9; 1.1 | 1.2; 1.2 | 1.2; 1.2 | 1.2; 1.2 | 3.2; 3.2 | 1.5; 1.7 |
+| Why the last were last | | | Deciding | A request that failed | 513 traces are [held for a minute](bugs/sd7-short-server-span-leaves-a-timeout-open.md) | 33 s for senders, and then deciding on the wave |
+
+Outside the minute after the zone's loss, the longest wait was 14.8 s. With a killed assembler, collector or leader it was 9.3, 11.1 and 11.1 s (7ddaaf4f, 36 s, seeds 7404 to 7406), and the p99 8.7 to 8.8 s. Why a few traces took 11 s is not traced.
+The slow bucket took [94 s](waiting-for-queues.md). Ten minutes of the incident ran [only at 125,000 spans/s](pulls-by-purpose.md). The changes were measured together, and their own entries have what is known of each alone.
+
+### Beside version 15
+
+These are the longest waits at the backend, in seconds, in runs that alternate on a machine that did nothing else. A star marks a run in which the host took 1,200 to 3,700 s of the processors' time, against under 90 in the others. A plus marks one that was unfinished.
+
+| `target-` | fcd142e4 | 610bcb1e | fcd142e4 | 8427e397 |
+|---|---|---|---|---|
+| `sale` | 11.3, 9.2, 8.9 | 8.9, 8.6, 8.6 | | |
+| `incident` | 12.3, 9.8, 9.8 | 10.5, 9.6, 9.7 | 111\*, 9.8, 10.6 | 95\*, 9.7, 16.4\* |
+| `timeouts` | 10.8 | 11.3 | 133+\*, 12.9, 12.0 | 24.6\*, 10.5, 52+\* |
+| `slow-machine` | 47.6 | 43.5 | No result\*, 41.4, 45+ | 12.5\*, 11.3, 23.7\* |
+| `late-errors` | 46+ | 49+ | | |
+
+So the sale of 610bcb1e no longer has the wait of 27 s that [c82b3535 had](check-of-version-16.md). The first starred incident of both builds [failed its check](bugs/zl2-wrong-answer-on-a-starved-machine.md).
+
+## What stands in the way
+
+- **Deciding** takes over half of a step with timeouts and in a wave, on a shard's one thread ([the profile](releasing-a-wave.md)).
+- **The wait for senders** is 33 of the lost zone's 45 s, and [a queue counts twice](bugs/sq4-trace-waits-for-a-queue-twice.md) on the slow bucket.
+- **The page** falls behind with timeouts, as it did in version 15. That is not traced.
+- **There is little slack.** With timeouts a quarter of the machine is idle, so a host that takes as much makes the waits grow.

@@ -680,7 +680,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | FX1 | [A burst loses traces of a tenant that the backend accepts](fx1-burst-loses-a-healthy-tenants-traces.md) | fixed |
 | FX2 | [A store whose objects have no ETag does not open](fx2-objects-without-tags.md) | fixed |
 | FX3 | [The version rises beside an older copy of an exporter](fx3-version-rises-beside-an-older-copy.md) | open |
-|  | [A file that is truncated before its first block, under a writer that does not append](hole-before-the-first-block.md) | open |
+|  | [A file that is truncated before its first block, under a writer that does not append](hole-before-the-first-block.md) | fixed |
 | KA1 | [A stopped log drops acknowledged spans by itself](ka1-stopped-log-drops-spans.md) | fixed |
 | KA2 | [A masked value misses a new error rule while no leader runs](ka2-masked-value-misses-a-rule.md) | fixed |
 | KA4 | [Two suspected losses that had each shown once](ka4-two-suspected-losses.md) | fixed |
@@ -731,7 +731,7 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | RV2, KB16, UE2 | [Copies and a waking process make all traces wait](rv2-copies-look-late.md) | fixed |
 | RV3 | [One late child makes whole traces wait a minute](rv3-one-late-child-holds-all-traces.md) | fixed |
 | RV4 | [The holds on the log add up](rv4-holds-on-the-log-chain.md) | fixed |
-|  | [Some fresh seeds with all operations on files fail](seeds-of-all-operations-on-files.md) | open |
+|  | [Some fresh seeds with all operations on files fail](seeds-of-all-operations-on-files.md) | partly fixed |
 | SR1, FD1 | [Files whose first lines end alike are never read](sr1-files-that-begin-alike.md) | fixed |
 | SR3, SR10 | [A link doubles spans, and `etg positions` omits its target](sr3-links.md) | fixed |
 | SR4 | [A rotation finishes the store](sr4-rotation-finishes-the-store.md) | fixed |
@@ -765,3 +765,18 @@ Those that are not fixed are the [known issues](../../docs/known-issues.md), and
 | SQ2 | [While writes are slow, a queue counts as a late sender too](sq2-queue-counts-as-lateness.md) | fixed |
 | SQ3 | [When the bucket turns slow, requests of a busy receiver time out](sq3-uploads-outlast-the-timeout.md) | fixed |
 | TN1 | [Beside a busy backend, `--tenant-header` takes several times the CPU, and sends spans twice](tn1-tenants-beside-a-busy-backend.md) | partly fixed |
+|  | [A test of a frozen store fails from four hours after its freezing](ci2-frozen-alert-grows-old.md) | fixed |
+| KA3 | [`etg keep --where` seemed to miss traces behind Collectors](ka3-keep-by-condition-behind-collectors.md) | fixed |
+| KC1 | [Collectors with full links are taken for cut off](kc1-full-links-pass-for-cuts.md) | fixed |
+| KC2 | [One slow machine makes the waits grow without a bound](kc2-a-slow-machine-makes-waits-grow.md) | partly fixed |
+| KE7 | [With a policy for slow traces, all output stalls for 2 s once in a reach](ke7-slow-traces-are-found-too-late.md) | fixed |
+| LF1 | [A file that is truncated, rotated and compressed loses spans without a mark](lf1-truncated-and-compressed-file.md) | partly fixed |
+| LF2 | [One empty or unrelated file undoes the alignment of the others](lf2-empty-file-undoes-the-alignment.md) | open |
+| LF3 | [After a change of the policies, an error trace that outgrows its `drop` is never exported](lf3-drop-is-final-after-a-change-of-policies.md) | open |
+| PL1 | [In a backlog, collectors do not expect the failed traces, and open each record for each shard](pl1-backlog-feeds-itself.md) | fixed |
+| PL2 | [Looks at healthy traces have the log read three times more](pl2-looks-read-the-log-again.md) | fixed |
+| SP1 | [A pull could skip a record that another thread had dropped](sp1-open-record-skipped.md) | fixed |
+| SQ4 | [A trace with a span in a sender's queue waits for that queue twice](sq4-trace-waits-for-a-queue-twice.md) | open |
+|  | [Seven fresh seeds of the first check of version 16](untraced-seeds-of-version-16.md) | fixed |
+| ZL1 | [On many machines a backlog feeds itself, and nodes exceed their budgets](zl1-backlog-on-many-machines.md) | open |
+| ZL2 | [The incident fails its check on a starved machine](zl2-wrong-answer-on-a-starved-machine.md) | open |
