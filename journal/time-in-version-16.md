@@ -58,6 +58,9 @@ These are the longest waits at the backend, in seconds, in runs that alternate o
 
 So the sale of 610bcb1e no longer has the wait of 27 s that [c82b3535 had](check-of-version-16.md). The first starred incident of both builds [failed its check](bugs/zl2-wrong-answer-on-a-starved-machine.md).
 
+The sale of 8c797a11 waited 9.1, 8.8 and 8.9 s, where fcd142e4 waited 8.9, 8.9 and 8.5 s in turn with it. It cost $1,186, $1,233 and $1,208 for each million spans/s, against $1,162, $1,151 and $1,211.
+On that machine, which needed more CPU time for each span, the lost zone of 8c797a11 took **65 and 53 s**, and 35 and 20 s outside that minute.
+
 ## What stands in the way
 
 - **Deciding** takes over half of a step with timeouts and in a wave, on a shard's one thread ([the profile](releasing-a-wave.md)).
